@@ -378,6 +378,28 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Genesis"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/traces:
+    get:
+      operationId: listLateBatches
+      summary: The node's latest 32 late batches, newest first
+      responses:
+        "200":
+          description: The unsigned list that monitoring.md describes.
+          content: {application/json: {schema: {type: object, required: [late_batches]}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/traces/{batch}:
+    get:
+      operationId: getTrace
+      summary: The node's trace of a late, recent or stalled batch
+      parameters:
+        - $ref: "#/components/parameters/Batch"
+      responses:
+        "200":
+          description: The unsigned trace that monitoring.md describes.
+          content: {application/json: {schema: {type: object, required: [batch, member, due_unix_ms, wait_ms, delivered, paused_ms, rounds, explanation]}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/overview:
     get:
       operationId: getOverview

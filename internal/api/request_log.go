@@ -113,7 +113,7 @@ func (recorder *routeRecorder) recordRequest(request requestSummary, outcome *re
 	case outcome.problem == nil:
 	case outcome.isPrivileged || outcome.problem.Type == document.ProblemCleartextToken:
 		recorder.unauthorized.writeLine(buildAttributes)
-	case outcome.problem.Type != document.ProblemBatchNotFound && outcome.problem.Type != document.ProblemEvidenceNotFound:
+	case outcome.problem.Type != document.ProblemBatchNotFound && outcome.problem.Type != document.ProblemEvidenceNotFound && outcome.problem.Type != document.ProblemTraceNotFound:
 		recorder.refused.writeLine(buildAttributes)
 	}
 }

@@ -17,6 +17,7 @@ var problemTemplates = map[document.ProblemType]document.Problem{
 	document.ProblemUnknownRoute:     {Status: http.StatusNotFound, Title: "Unknown route"},
 	document.ProblemBatchNotFound:    {Status: http.StatusNotFound, Title: "Batch not found"},
 	document.ProblemEvidenceNotFound: {Status: http.StatusNotFound, Title: "No proof against this member"},
+	document.ProblemTraceNotFound:    {Status: http.StatusNotFound, Title: "No trace of this batch"},
 	document.ProblemBatchPruned:      {Status: http.StatusGone, Title: "Batch is no longer retained"},
 	document.ProblemMethodNotAllowed: {Status: http.StatusMethodNotAllowed, Title: "Method not allowed"},
 	document.ProblemRequestTooLarge:  {Status: http.StatusRequestEntityTooLarge, Title: "Request too large"},

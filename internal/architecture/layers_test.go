@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"storage"},
 	{"transport"},
 	{"signer/guard", "signer/remote"},
-	{"replica", "audit", "feed", "freshness"},
+	{"replica", "audit", "explain", "feed", "freshness"},
 	{"api", "client"},
 	{"node/core", "node/route"},
 	{"node/health", "node/lottery", "node/stamps", "node/trace", "node/turnout"},

@@ -37,6 +37,7 @@ Exit status: 0 success, 1 invalid proof or refusal, 2 usage or I/O error.`,
 	root.AddCommand(
 		newGenesisCommand(),
 		newStatusCommand(),
+		newExplainCommand(),
 		newWatchCommand(),
 		newTimeCommand(),
 		newStampCommand(),

@@ -199,6 +199,7 @@ func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus
 		loop.feed.PublishSeal(seal.Header.Batch, seal.Claim)
 	}
 	loop.services.metrics.FollowActions(now, &consensus.Actions{Commits: released.Commits, Sends: actions.Sends})
+	loop.services.tracer.FollowActions(now, actions, released.Commits)
 }
 
 // snapshotLifetime is how long a snapshot is kept while the engine's status is unchanged.

@@ -35,6 +35,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 	r.services.membership.ObserveProgress(from, message.Progress)
 	r.services.membership.ObserveChain(from, message)
 	r.services.turnout.ObserveMessage(from, message)
+	r.services.tracer.ObserveMessage(from, message)
 	switch route.ClassifyMessage(message.Body) {
 	case route.ServiceEngine:
 		r.engine.Inbox.PushMessage(from, message, len(frame))

@@ -20,6 +20,7 @@ import (
 	"laketon.example/laketon/internal/node/proofs"
 	"laketon.example/laketon/internal/node/signing"
 	"laketon.example/laketon/internal/node/stamps"
+	"laketon.example/laketon/internal/node/trace"
 	"laketon.example/laketon/internal/node/turnout"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
@@ -29,6 +30,7 @@ import (
 // services holds what runs beside the engine. The router passes them messages, and the voting loop the engine's actions.
 type services struct {
 	turnout      *turnout.Tracker
+	tracer       *trace.Tracer
 	metrics      *metrics.Collector
 	clockMonitor *health.ClockMonitor
 	freshness    *freshness.Tracker
@@ -63,6 +65,7 @@ func (n *node) createServices() (err error) {
 	n.server.AddMetricsRoute(registry)
 	s.turnout = turnout.NewTracker(turnout.Config{Self: n.identity.ID, GetVerifier: n.trust.GetLatestVerifier, SendMessage: n.links.SendMessage})
 	s.survey = health.NewSurvey(n.status, n.trust, n.links, n.archive, s.turnout.IsVoteMissing)
+	n.createTracer()
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.ReportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
@@ -122,6 +125,7 @@ func (s *services) listTasks() []func(context.Context) {
 		s.stamps.RunProofs,
 		s.garbage.RunCollections,
 		s.turnout.RunSamples,
+		s.tracer.RunUpdates,
 	}
 }
 

@@ -3,6 +3,7 @@ import { createName, getElement, setContent } from "./dom.ts";
 import { EvidenceList } from "./evidence.ts";
 import { renderBatch, renderFigures } from "./figures.ts";
 import { formatAge, formatError } from "./format.ts";
+import { listenForExplanations, updateLateBatches } from "./late.ts";
 import { LookupPanel } from "./lookup.ts";
 import { MemberGrid } from "./members.ts";
 import { PLOTTED_SLOT_COUNT, renderPlot } from "./plot.ts";
@@ -33,6 +34,7 @@ const members = new MemberGrid();
 const rounds = new RoundTable(() => requestUpdate());
 const evidence = new EvidenceList((file) => void verification.verifyFiles([file]));
 new LookupPanel(verifier);
+listenForExplanations(getElement("late-batches"), getElement<HTMLFormElement>("explain"));
 
 function reportUnreachable(cause: string): void {
   verifier.isNodeReachable = false;
@@ -62,6 +64,8 @@ function renderOverview(status: Status, overview: Overview, hasLeft: boolean): v
   renderFigures(status, overview, slots);
   renderPlot(slots, overview.now_unix_ms, periodMs);
   void evidence.updateProofs(overview.members);
+  getElement("late-section").hidden = status.member === NO_MEMBER;
+  if (status.member !== NO_MEMBER) void updateLateBatches();
 }
 
 async function updatePage(): Promise<void> {

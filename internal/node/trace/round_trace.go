@@ -1,4 +1,4 @@
-// Package trace logs the timeline of each round at the level debug.
+// Package trace keeps the traces of late batches, and logs every message of each round at the level debug.
 package trace
 
 import (

@@ -12,6 +12,7 @@ const (
 	ProblemMethodNotAllowed ProblemType = "urn:laketon:problem:method-not-allowed"
 	ProblemRequestTooLarge  ProblemType = "urn:laketon:problem:request-too-large"
 	ProblemBatchNotFound    ProblemType = "urn:laketon:problem:batch-not-found"
+	ProblemTraceNotFound    ProblemType = "urn:laketon:problem:trace-not-found"
 	ProblemCatchingUp       ProblemType = "urn:laketon:problem:catching-up"
 	ProblemNotVoting        ProblemType = "urn:laketon:problem:not-voting"
 	ProblemForked           ProblemType = "urn:laketon:problem:forked"

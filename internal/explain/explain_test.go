@@ -1,0 +1,71 @@
+package explain_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/explain"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+type steps = map[explain.Step]int64
+
+func buildTrace(waitMillis int64, rounds ...steps) *explain.Trace {
+	trace := &explain.Trace{Batch: 1, WaitMillis: waitMillis}
+	for index, round := range rounds {
+		trace.Rounds = append(trace.Rounds, &explain.Round{Round: uint64(index + 1), StepMillis: round})
+		_, trace.IsDelivered = round[explain.StepDelivery]
+	}
+	return trace
+}
+
+func TestFindLateStep(t *testing.T) {
+	for expected, trace := range map[explain.LateStep]*explain.Trace{
+		{Round: 1, Step: "proposal", DurationMillis: 237}: buildTrace(300,
+			steps{"anchor": -200, "skip_vote": 37, "skip_certificate": 94}, steps{"anchor": 7, "proposal": 197, "commit_certificate": 290, "delivery": 300}),
+		{Round: 1, Step: "prepare_certificate", DurationMillis: 400}: buildTrace(250, steps{"proposal": -190, "prepare_vote": -180, "skip_vote": 220}),
+		{Round: 1, Step: "skip_certificate", DurationMillis: 5990}:   buildTrace(6000, steps{"anchor": -200, "skip_vote": 10}, steps{"anchor": -10}),
+		{Round: 1, Step: "delivery", DurationMillis: 150}:            buildTrace(160, steps{"commit_vote": -190, "commit_certificate": 10, "delivery": 160}),
+	} {
+		require.Equal(t, &expected, trace.FindLateStep(protocol.GetDefaultParameters()))
+	}
+}
+
+func newSubject(t testing.TB) *explain.Subject {
+	subject, err := explain.NewSubject(testnet.New(4, 1, protocol.GetDefaultParameters()).Trust, nil, nil)
+	require.NoError(t, err)
+	return subject
+}
+
+func TestMinorityOfTracesChangesNoFinding(t *testing.T) {
+	subject := newSubject(t)
+	honest := buildTrace(3000, steps{"anchor": -200, "skip_vote": 10})
+	honest.Missing = map[explain.Cause][]protocol.MemberID{explain.CauseUnresponsive: {2}}
+	byzantine := buildTrace(1<<40, steps{"anchor": 1 << 30, "proposal": 1 << 35}, steps{"anchor": 0})
+	byzantine.Rounds[0].Coordinator, byzantine.Rounds[0].LeaderlessReason = 77, "invalid_proposal"
+	byzantine.Missing = map[explain.Cause][]protocol.MemberID{explain.CauseUnlinked: {1, 1, 99}, explain.CauseNoAnchor: {1}}
+
+	expected, actual := subject.CombineTraces(honest), subject.CombineTraces(byzantine, honest, honest)
+	require.Equal(t, expected.Rounds, actual.Rounds)
+	require.Equal(t, expected.LateStep, actual.LateStep)
+	require.Equal(t, []explain.MissingEntry{
+		{Member: 1, Cause: explain.CauseNoAnchor, WitnessCount: 1}, {Member: 2, Cause: explain.CauseUnresponsive, WitnessCount: 2, IsConfirmed: true},
+	}, actual.Missing)
+}
+
+func FuzzParseTrace(f *testing.F) {
+	subject := newSubject(f)
+	f.Add(document.Encode(buildTrace(3000, steps{"anchor": -200, "skip_vote": 10})))
+	f.Add([]byte(`{"batch":1,"rounds":[null]}`))
+	f.Add([]byte(`{"batch":1,"rounds":[{"round":1,"leaderless_reason":"\u001b[2J"}]}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if trace, err := explain.ParseTrace(data, 1); err == nil {
+			for _, line := range subject.CombineTraces(trace).ListLines() {
+				require.NotRegexp(t, `[[:cntrl:]]`, line.Text)
+			}
+		}
+	})
+}
