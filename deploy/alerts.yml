@@ -132,3 +132,35 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Datagrams do not reach {{ $value }} linked peers."}
+
+      - alert: LaketonNodeRestarting
+        expr: changes(process_start_time_seconds{job="laketon"}[10m]) >= 3
+        labels: {severity: critical}
+        annotations: {summary: The process has restarted at least 3 times in 10 minutes.}
+
+      - alert: LaketonCredentialFailing
+        expr: laketon_credential_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: A credential would fail at the next start.}
+
+      - alert: LaketonCredentialExpiring
+        expr: laketon_credential_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: A TLS certificate expires within 14 days.}
+
+      - alert: LaketonObserverForked
+        expr: laketon_observer_forked == 1
+        labels: {severity: critical}
+        annotations: {summary: The observer has halted on two contradicting certificates.}
+
+      - alert: LaketonObserverStalled
+        expr: laketon_observer_batch == laketon_observer_batch offset 5m
+        labels: {severity: critical}
+        annotations: {summary: The observer has verified no new batch for 5 minutes.}
+
+      - alert: LaketonObserverHistoryMissing
+        expr: laketon_observer_missing_batches >= (laketon_observer_missing_batches offset 5m > 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The observer lacks batches that no source supplies.}

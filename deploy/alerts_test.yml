@@ -276,3 +276,57 @@ tests:
     alert_rule_test:
       - {alertname: LaketonQuorumLost, eval_time: 15m, exp_alerts: []}
       - {alertname: LaketonHistoryMissing, eval_time: 15m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="laketon"}', values: 0+60x20}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LaketonNodeRestarting}
+      - eval_time: 15m
+        alertname: LaketonNodeRestarting
+        exp_alerts: [{exp_labels: {job: laketon, severity: critical}, exp_annotations: {summary: The process has restarted at least 3 times in 10 minutes.}}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'laketon_credential_failing{job="laketon"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LaketonCredentialFailing}
+      - eval_time: 15m
+        alertname: LaketonCredentialFailing
+        exp_alerts: [{exp_labels: {job: laketon, severity: warning}, exp_annotations: {summary: A credential would fail at the next start.}}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'laketon_credential_expiry_timestamp_seconds{job="laketon"}', values: 9999999 86400x20}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LaketonCredentialExpiring}
+      - eval_time: 15m
+        alertname: LaketonCredentialExpiring
+        exp_alerts: [{exp_labels: {job: laketon, severity: warning}, exp_annotations: {summary: A TLS certificate expires within 14 days.}}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'laketon_observer_forked{job="laketon"}', values: 0 1x20}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LaketonObserverForked}
+      - eval_time: 15m
+        alertname: LaketonObserverForked
+        exp_alerts: [{exp_labels: {job: laketon, severity: critical}, exp_annotations: {summary: The observer has halted on two contradicting certificates.}}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'laketon_observer_batch{job="laketon"}', values: 900x20}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LaketonObserverStalled}
+      - eval_time: 15m
+        alertname: LaketonObserverStalled
+        exp_alerts: [{exp_labels: {job: laketon, severity: critical}, exp_annotations: {summary: The observer has verified no new batch for 5 minutes.}}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'laketon_observer_missing_batches{job="laketon"}', values: 100x20}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LaketonObserverHistoryMissing}
+      - eval_time: 15m
+        alertname: LaketonObserverHistoryMissing
+        exp_alerts: [{exp_labels: {job: laketon, severity: warning}, exp_annotations: {summary: The observer lacks batches that no source supplies.}}]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"syscall"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -68,6 +69,8 @@ func convertMembershipError(err error) error {
 	switch {
 	case errors.Is(err, ErrNotMember):
 		return newProblem(document.ProblemNotVoting, "%v", err)
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return newProblem(document.ProblemNotVoting, "the disk of this node is full: free space and submit again, or use another node")
 	case errors.Is(err, protocol.ErrInvalidChange), errors.Is(err, protocol.ErrInvalidMemberSet), errors.Is(err, protocol.ErrNoQuorum):
 		return newProblem(document.ProblemInvalidChange, "%v", err)
 	}

@@ -44,7 +44,7 @@ var layers = [][]string{
 	{"gateway/chain", "gateway/httpserve", "gateway/peer", "gateway/queue", "gateway/store"},
 	{"gateway/core", "gateway/fetch"},
 	{"gateway", "tsa"},
-	{"node", "observer", "devnet", "cli"},
+	{"node", "observer", "support", "devnet", "cli"},
 	{"lab", "fuzz", "api/apitest"},
 }
 

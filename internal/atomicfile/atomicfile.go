@@ -42,11 +42,37 @@ func WriteStream(path string, mode fs.FileMode, write func(io.Writer) error) err
 
 // CreateFile is like [WriteFile], but fails with [fs.ErrExist] if path exists.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	return publishFile(path, newContentWriter(data), newModeSetter(mode), os.Link)
+	return publishFile(path, newContentWriter(data), newModeSetter(mode), func(temporaryPath, path string) error {
+		err := os.Link(temporaryPath, path)
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return renameExclusively(temporaryPath, path)
+		}
+		return err
+	})
+}
+
+// renameExclusively serves file systems without hard links, such as FAT. A power loss can leave an empty file at path.
+func renameExclusively(temporaryPath, path string) error {
+	placeholder, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(placeholder.Close(), os.Rename(temporaryPath, path)); err != nil {
+		_ = os.Remove(path)
+	}
+	return err
+}
+
+// setMode ignores the refusal of a file system that stores no modes.
+func setMode(file *os.File, mode fs.FileMode) error {
+	if err := file.Chmod(mode); err != nil && !LacksModes(file.Name()) {
+		return err
+	}
+	return nil
 }
 
 func newModeSetter(mode fs.FileMode) func(*os.File) error {
-	return func(file *os.File) error { return file.Chmod(mode) }
+	return func(file *os.File) error { return setMode(file, mode) }
 }
 
 func newContentWriter(data []byte) func(io.Writer) error {

@@ -65,5 +65,5 @@ func copyPermissions(file *os.File, previousPath string, previous fs.FileInfo) e
 		}
 	}
 	// In the other order, the whole group could open the file in between.
-	return errors.Join(copyAccessList(file, previousPath), file.Chmod(previous.Mode().Perm()))
+	return errors.Join(copyAccessList(file, previousPath), setMode(file, previous.Mode().Perm()))
 }

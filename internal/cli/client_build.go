@@ -27,7 +27,7 @@ func newUnavailableCommands(names ...string) (commands []*cobra.Command) {
 }
 
 func newNodeCommands() []*cobra.Command {
-	return newUnavailableCommands("devnet", "keygen", "run", "signer", "gateway", "tsa", "recover", "observe", "import", "check", "keys")
+	return newUnavailableCommands("devnet", "keygen", "run", "signer", "gateway", "tsa", "recover", "observe", "import", "check", "support-bundle", "keys")
 }
 
 func newNodeMembersCommands() []*cobra.Command { return newUnavailableCommands("rotate", "submit") }

@@ -96,6 +96,8 @@ func (o *helpOperator) runClientExamples() {
 		"http://127.0.0.1:7001", leader.APIURL, "api-token", leader.Config.TokenFile))
 	waitUntilStatusSucceeds(o.t, o.directory, o.takeExample("status"))
 	o.runLines(o.takeExample("time"), o.takeExample("stamp"), o.takeExample("checkpoint"), o.takeExample("lottery"))
+	require.Contains(o.t, o.runLines(o.takeExample("explain")+" --timeout 1m"), "coordinator")
+	require.Contains(o.t, o.runLines(o.takeExample("support-bundle"), "tar -tf support.tar.gz"), "check.json")
 	o.runLines("laketon verify --genesis genesis.json --file batch.csv seal.json")
 	o.runLines(o.takeExample("watch", "genesis.json\n", "genesis.json --count 1\n"))
 

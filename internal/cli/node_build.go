@@ -20,7 +20,7 @@ import (
 )
 
 func newNodeCommands() []*cobra.Command {
-	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newSignerCommand(), newGatewayCommand(), newTSACommand(), newRecoverCommand(), newObserveCommand(), newImportCommand(), newCheckCommand(), newKeysCommand()}
+	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newSignerCommand(), newGatewayCommand(), newTSACommand(), newRecoverCommand(), newObserveCommand(), newImportCommand(), newCheckCommand(), newSupportBundleCommand(), newKeysCommand()}
 }
 
 func newNodeMembersCommands() []*cobra.Command {

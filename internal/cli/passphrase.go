@@ -17,6 +17,8 @@ type passphraseFlag struct {
 	command              *cobra.Command
 	name, credentialName string
 	path                 string
+	// piped is the content of a path that can be read only once.
+	piped string
 	// entered is the answer to an earlier prompt.
 	entered          string
 	isPromptDisabled bool
@@ -38,7 +40,13 @@ func (flag *passphraseFlag) newUnlocker() *config.Unlocker {
 
 func (flag *passphraseFlag) readPassphrase(keyPath string) (passphrase string, err error) {
 	if flag.path != "" {
-		return config.LoadPassphrase(flag.path)
+		if file, err := os.Stat(flag.path); err != nil || file.Mode().IsRegular() {
+			return config.LoadPassphrase(flag.path)
+		}
+		if flag.piped == "" {
+			flag.piped, err = config.LoadPassphrase(flag.path)
+		}
+		return flag.piped, err
 	}
 	if directory := os.Getenv("CREDENTIALS_DIRECTORY"); directory != "" {
 		if passphrase, err = config.LoadPassphrase(filepath.Join(directory, flag.credentialName)); !errors.Is(err, os.ErrNotExist) {

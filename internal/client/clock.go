@@ -41,6 +41,13 @@ func (answer *TimeAnswer) computeMaxAge(now time.Time) time.Duration {
 	return max(now.Sub(answer.RequestedAt), now.Round(0).Sub(answer.RequestedAt.Round(0)))
 }
 
+// computeSuspendedTime returns how far the wall clock has run ahead of the monotonic one since the request, beyond drift and jitter.
+func (answer *TimeAnswer) computeSuspendedTime(now time.Time) time.Duration {
+	const tolerance = 10 * time.Millisecond
+	elapsed := now.Sub(answer.RequestedAt)
+	return max(0, answer.computeMaxAge(now)-elapsed-elapsed/driftDivisor-tolerance)
+}
+
 // computeMaxTimeLatency returns how long a time request takes if no round fails and no node delays it: 1 s plus the lead by default.
 func computeMaxTimeLatency(parameters protocol.Parameters) time.Duration {
 	return parameters.GetRoundLead() + parameters.GetPeriod() + max(parameters.GetPeriod()/2, 500*time.Millisecond)
@@ -168,7 +175,7 @@ func (client *Client) checkCurrent(certificate *document.Certificate) (isCurrent
 	if client.timelyTime != nil && client.timelyTime.computeMaxAge(now) <= maxAnswerAgeFactor*parameters.GetStampTimeout() {
 		answer = client.timelyTime
 	}
-	excess := answer.computeExcessLatency(parameters)
+	excess := answer.computeExcessLatency(parameters) + answer.computeSuspendedTime(now)
 	isCurrent = answer.ComputeInterval(now).Earliest.Add(excess).UnixMilli() < deadlineUnixMillis
 	return isCurrent, isCurrent || excess == 0
 }

@@ -63,6 +63,19 @@ func (unlocker *Unlocker) ReadKeyFile(path string) (plaintext []byte, passphrase
 	return unlocker.plaintext, passphrase, nil
 }
 
+// CheckPassphrase returns nil if a new Unlocker could read the file at path. [Unlocker.ReadKeyFile] alone would reuse its last decryption.
+func (unlocker *Unlocker) CheckPassphrase(path string) error {
+	_, expected, err := unlocker.ReadKeyFile(path)
+	if err != nil || expected == "" {
+		return err
+	}
+	actual, err := unlocker.getPassphrase(path)
+	if err == nil && actual != expected {
+		return fmt.Errorf("the stored passphrase has changed, and no longer decrypts %s", path)
+	}
+	return err
+}
+
 func decryptContent(ciphertext []byte, isArmored bool, passphrase string) ([]byte, error) {
 	// Otherwise the collector would size the heap for scrypt's buffer.
 	defer debug.FreeOSMemory()

@@ -218,7 +218,7 @@ func readSecretFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	// Windows has access control lists instead of modes.
-	if mode := information.Mode().Perm(); runtime.GOOS != "windows" && !isSecretProtected(mode, atomicfile.GetOwner(information).UserID) {
+	if mode := information.Mode().Perm(); runtime.GOOS != "windows" && !isSecretProtected(mode, atomicfile.GetOwner(information).UserID) && !atomicfile.LacksModes(path) {
 		return nil, fmt.Errorf("%s: mode=%04o gives other users access to a secret, expected 0600, or 0440 with owner root: run chmod 600 on it", path, mode)
 	}
 	content, err := ReadDocumentFile(path)

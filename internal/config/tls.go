@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol/document"
@@ -19,20 +21,28 @@ func ReadPEMFile(path string) ([]byte, error) {
 }
 
 // readCertificateFile also returns the certificates in content. It refuses a damaged PEM block, which encoding/pem would skip.
-func readCertificateFile(path string) (content []byte, certificates []*x509.Certificate, err error) {
+// With skipsUnsupported, it omits a well-formed certificate that crypto/x509 does not support.
+func readCertificateFile(path string, skipsUnsupported bool) (content []byte, certificates []*x509.Certificate, err error) {
 	if content, err = ReadPEMFile(path); err != nil {
 		return nil, nil, err
 	}
 	completeCount := 0
+	var skippedErr error
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == "CERTIFICATE" && len(block.Headers) == 0 {
 			certificate, err := x509.ParseCertificate(block.Bytes)
-			if err != nil {
+			if err == nil {
+				certificates = append(certificates, certificate)
+			} else if !skipsUnsupported || !isUnsupported(err, block.Bytes) {
 				return nil, nil, fmt.Errorf("%s: certificate %d: %w", path, len(certificates)+1, err)
+			} else {
+				skippedErr = fmt.Errorf("%s: certificate %d: %w", path, completeCount+1, err)
 			}
-			certificates = append(certificates, certificate)
 		}
 		completeCount++
+	}
+	if len(certificates) == 0 && skippedErr != nil {
+		return nil, nil, skippedErr
 	}
 	if blockCount := countPEMBlocks(content); completeCount < blockCount {
 		return nil, nil, fmt.Errorf("%s is truncated or damaged: %d of its %d PEM blocks are complete", path, completeCount, blockCount)
@@ -45,6 +55,19 @@ func readCertificateFile(path string) (content []byte, certificates []*x509.Cert
 	}
 	return content, certificates, nil
 }
+
+// isUnsupported reports whether parseErr concerns a feature that OpenSSL accepts, and not damage to the structure of the certificate in der.
+func isUnsupported(parseErr error, der []byte) bool {
+	var certificate struct {
+		Content, Algorithm asn1.RawValue
+		Signature          asn1.BitString
+	}
+	rest, err := asn1.Unmarshal(der, &certificate)
+	return err == nil && len(rest) == 0 && unsupportedFeatures.MatchString(parseErr.Error())
+}
+
+// unsupportedFeatures matches errors of crypto/x509, which have no types.
+var unsupportedFeatures = regexp.MustCompile(`negative serial|unsupported|invalid ECDSA parameters|missing NULL parameters|duplicate extension|marked critical|PrintableString|constraint|cannot parse|SAN `)
 
 // claimsSelfSignature reports whether certificate names itself as its issuer, even if one name or key identifier is damaged.
 func claimsSelfSignature(certificate *x509.Certificate) bool {
@@ -107,7 +130,7 @@ func LoadCertificatePool(path string) (*x509.CertPool, error) {
 }
 
 func loadTrustedCertificates(path string) (pool *x509.CertPool, certificates [][]byte, err error) {
-	_, parsed, err := readCertificateFile(path)
+	_, parsed, err := readCertificateFile(path, true)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -129,7 +152,7 @@ func (config *Config) LoadAPICertificate() (tls.Certificate, error) {
 
 // LoadKeyPair begins an error about one of the files with its label.
 func LoadKeyPair(certificateLabel, certificateFile, keyLabel, keyFile string) (tls.Certificate, error) {
-	chain, parsed, err := readCertificateFile(certificateFile)
+	chain, parsed, err := readCertificateFile(certificateFile, false)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("%s: %w", certificateLabel, err)
 	}

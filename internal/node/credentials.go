@@ -16,6 +16,7 @@ import (
 // credentials holds the API's tokens, client authorities and TLS certificate, and reads their files again while the node runs.
 type credentials struct {
 	config      *config.Config
+	checks      *credentialChecks
 	privileges  [api.PrivilegeCount]atomic.Pointer[api.Credential]
 	certificate atomic.Pointer[tls.Certificate]
 }
@@ -70,5 +71,5 @@ func (c *credentials) buildTLSConfig() *tls.Config {
 }
 
 func (c *credentials) runReloads(ctx context.Context, requests <-chan os.Signal, logger *slog.Logger) {
-	config.RunCredentialReloads(ctx, requests, logger, c.loadFiles)
+	config.RunCredentialReloads(ctx, requests, logger, c.reloadAndCheck)
 }

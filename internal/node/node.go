@@ -130,7 +130,7 @@ func newNode(configuration *config.Config, environment Environment) *node {
 	environment = environment.applyDefaults()
 	return &node{
 		config: configuration, environment: environment, logger: environment.Logger, clock: core.NewClock(environment.ReadWallClock, environment.ReadBootClock),
-		engine: core.NewEngineHandle(), links: core.NewLinks(), credentials: credentials{config: configuration}, stateFiles: statefile.NewMonitor(environment.Logger),
+		engine: core.NewEngineHandle(), links: core.NewLinks(), credentials: credentials{config: configuration, checks: newCredentialChecks()}, stateFiles: statefile.NewMonitor(environment.Logger),
 	}
 }
 

@@ -62,6 +62,7 @@ func (n *node) createServices() (err error) {
 		Self: n.identity.ID, Config: n.config, Trust: n.trust, Clock: n.clock, Links: n.links, Status: n.status, Feed: n.feed, Archive: n.archive,
 	})
 	registry.MustRegister(n.stateFiles.ListMetrics()...)
+	n.credentials.registerChecks(registry, n.identity)
 	n.server.AddMetricsRoute(registry)
 	s.turnout = turnout.NewTracker(turnout.Config{Self: n.identity.ID, GetVerifier: n.trust.GetLatestVerifier, SendMessage: n.links.SendMessage})
 	s.survey = health.NewSurvey(n.status, n.trust, n.links, n.archive, s.turnout.IsVoteMissing)

@@ -423,6 +423,12 @@ func (service *Service) AnswerQuery(callerHost string, request codec.Value) []by
 
 // SubmitRequests implements api.Membership.
 func (service *Service) SubmitRequests(requests *wire.SetRequests) error {
+	for index := range requests.Rotations {
+		if err := service.identity.checkOwnRotation(&requests.Rotations[index]); err != nil {
+			return err
+		}
+	}
+	service.needsKeyReload.Store(true)
 	defer channels.SendSignal(service.events.Wake)
 	defer service.lockManager()()
 	if service.manager.HasLeft() {
