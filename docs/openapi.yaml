@@ -378,6 +378,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Genesis"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/observations:
+    get:
+      operationId: getObservations
+      summary: The node's own signed and stamped observations of the hours that start at or after from, and before to
+      parameters:
+        - {name: from, in: query, schema: {type: string}}
+        - {name: to, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The records that service-report.md describes.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/traces:
     get:
       operationId: listLateBatches

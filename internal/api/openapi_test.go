@@ -195,7 +195,7 @@ func (description *apiDescription) checkCluster(cluster *nodetest.Cluster) {
 		http.StatusOK: {
 			{path: "/v1/status"}, {path: "/v1/genesis"}, {path: "/healthz"}, {path: "/metrics"},
 			{path: "/v1/batches", query: "at=" + first.Time}, {path: "/v1/batches/latest", query: "wait=30s"},
-			{path: "/"}, {path: "/page/{file}", pathValue: "page.js"}, {path: "/v1/overview"}, {path: "/v1/traces"},
+			{path: "/"}, {path: "/page/{file}", pathValue: "page.js"}, {path: "/v1/overview"}, {path: "/v1/traces"}, {path: "/v1/observations"},
 			{path: "/v1/batches/{batch}", pathValue: "1"}, {path: "/v1/batches/{batch}/seal", pathValue: "1"},
 			{path: "/v1/rounds/{round}", pathValue: "1"}, {path: "/v1/rounds/{round}", pathValue: fmt.Sprint(first.Round)},
 			{path: "/v1/rounds/{round}", pathValue: "999999"},

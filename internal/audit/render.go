@@ -91,6 +91,14 @@ func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err 
 	for _, handover := range report.UnlinkedHandovers {
 		printFact(BySignatures, "  %s", handover.describeDependency())
 	}
+	printFact(report.getAuthenticator(report.LastBatch), "slots served       %s", report.Service.describeSlots())
+	for _, outage := range report.Service.Outages {
+		printFact(report.getAuthenticator(outage.NextBatch), "  %s, before batch %d", outage.describeSlots(), outage.NextBatch)
+	}
+	printFact(report.getAuthenticator(report.LastBatch), "members            %d", len(report.Service.Members))
+	for _, member := range report.Service.Members {
+		printFact(report.BatchesAuthenticatedBy, "  member %d (%q): %s", member.ID, member.Name, member.describeCounts())
+	}
 	printFact(report.getAuthenticator(report.LastBatch), "leaders            %d", len(report.Leaders))
 	if listBatches == nil {
 		for _, leader := range report.Leaders {
@@ -221,13 +229,20 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 		_ = writeRow(report.getAuthenticator(batch), describeMissingHandover(batch), "member_change", formatNumber(batch), "", report.LastTime)
 	}
 	for _, c := range report.Convictions {
-		_ = writeRow(c.AuthenticatedBy, c.describeCause(), "conviction", formatNumber(c.Batch), "", c.Time, formatNumber(uint64(c.ID)), escapeFormula(c.Name))
+		_ = writeRow(c.AuthenticatedBy, c.describeCause(), "conviction", formatNumber(c.Batch), "", c.Time, formatNumber(uint64(c.ID)), EscapeFormula(c.Name))
 	}
 	for _, a := range report.Accusations {
-		_ = writeRow(a.AuthenticatedBy, a.describeCause(), "accusation", "", "", "", formatNumber(uint64(a.ID)), escapeFormula(a.Name))
+		_ = writeRow(a.AuthenticatedBy, a.describeCause(), "accusation", "", "", "", formatNumber(uint64(a.ID)), EscapeFormula(a.Name))
 	}
 	for _, handover := range report.UnlinkedHandovers {
 		_ = writeRow(BySignatures, handover.describeDependency(), "unlinked_handover", formatNumber(handover.LastBatch))
+	}
+	_ = writeRow(report.getAuthenticator(report.LastBatch), report.Service.describeSlots(), "slots_served")
+	for _, outage := range report.Service.Outages {
+		_ = writeRow(report.getAuthenticator(outage.NextBatch), outage.describeSlots(), "outage", formatNumber(outage.NextBatch), "", outage.From)
+	}
+	for _, m := range report.Service.Members {
+		_ = writeRow(report.BatchesAuthenticatedBy, m.describeCounts(), "member_service", "", "", "", formatNumber(uint64(m.ID)), EscapeFormula(m.Name))
 	}
 	if listBatches != nil {
 		err = listBatches(func(b *Batch) error {
@@ -238,7 +253,7 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 			if b.SealBatch != 0 {
 				sealBatch = formatNumber(b.SealBatch)
 			}
-			return writeRow(b.AuthenticatedBy, "", "batch", formatNumber(b.Batch), formatNumber(b.Round), b.Time, formatNumber(uint64(b.Leader)), escapeFormula(b.LeaderName),
+			return writeRow(b.AuthenticatedBy, "", "batch", formatNumber(b.Batch), formatNumber(b.Round), b.Time, formatNumber(uint64(b.Leader)), EscapeFormula(b.LeaderName),
 				b.HeaderHash.String(), string(b.SealStatus), formatDigest(b.SealDigest), "", sealBatch, b.SealTime)
 		})
 	}
@@ -246,9 +261,9 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 	return cmp.Or(err, writer.Error())
 }
 
-// escapeFormula prefixes an apostrophe to a name that a spreadsheet would
+// EscapeFormula prefixes an apostrophe to a name that a spreadsheet would
 // evaluate. A valid name has no control character or leading space.
-func escapeFormula(name string) string {
+func EscapeFormula(name string) string {
 	if strings.IndexAny(name, "=+-@＝＋－＠") == 0 {
 		return "'" + name
 	}

@@ -38,6 +38,7 @@ type Report struct {
 	ParameterChanges []document.ParameterChange `json:"parameter_changes"`
 	Convictions      []*Conviction              `json:"convictions"`
 	Accusations      []*Accusation              `json:"accusations"`
+	Service          Service                    `json:"service"`
 	// MissingHandoverBatch is LastBatch if that retires its member set and neither the bundle nor the caller has the handover, or else 0.
 	// MemberChanges and ParameterChanges then omit that change.
 	MissingHandoverBatch uint64 `json:"missing_handover_batch,omitempty"`
@@ -91,6 +92,7 @@ type reportBuilder struct {
 	report      *Report
 	leaders     map[protocol.MemberID]*Leader
 	convictions *convictionTracker
+	service     *serviceCounter
 	// recentTimes holds the times of the last headers, indexed by batch modulo its length.
 	recentTimes [protocol.MaxSealLag]int64
 	// lastFinalBatch is the last batch whose outcome is counted.
@@ -114,6 +116,7 @@ func newReportBuilder(trust *protocol.TrustStore, visit func(*Batch) error) *rep
 		},
 		leaders:     map[protocol.MemberID]*Leader{},
 		convictions: newConvictionTracker(trust),
+		service:     newServiceCounter(),
 		visit:       visit,
 	}
 }
@@ -159,6 +162,7 @@ func (builder *reportBuilder) addHeader(verifier *protocol.Verifier, header *pro
 		builder.leaders[leader.ID], report.Leaders = tally, append(report.Leaders, tally)
 	}
 	tally.BatchCount++
+	builder.service.addHeader(verifier, header)
 	leaderlessRoundCount := header.Round - header.ParentRound - 1
 	report.LeaderlessRoundCount += leaderlessRoundCount
 	if builder.visit != nil {
@@ -184,6 +188,7 @@ func (builder *reportBuilder) addSeal(batch uint64, digest *protocol.Hash, heade
 		}
 	}
 	report.SealCounts[status]++
+	builder.service.addSeal(batch, digest != nil)
 	for _, entry := range builder.unsealed {
 		if entry.Batch == batch {
 			entry.SealStatus, entry.SealDigest = status, digest
@@ -211,6 +216,7 @@ func (builder *reportBuilder) finishReport() (*Report, error) {
 	if report.CheckpointBatch != 0 {
 		report.UnlinkedHandovers = builder.convictions.unlinkedHandovers
 	}
+	report.Service = builder.service.finishService()
 	report.setAuthenticators()
 	return report, builder.visitErr
 }

@@ -98,6 +98,7 @@ func (o *helpOperator) runClientExamples() {
 	o.runLines(o.takeExample("time"), o.takeExample("stamp"), o.takeExample("checkpoint"), o.takeExample("lottery"))
 	require.Contains(o.t, o.runLines(o.takeExample("explain")+" --timeout 1m"), "coordinator")
 	require.Contains(o.t, o.runLines(o.takeExample("support-bundle"), "tar -tf support.tar.gz"), "check.json")
+	require.Contains(o.t, o.runLines(o.takeExample("report")), "0,member-000,unknown")
 	o.runLines("laketon verify --genesis genesis.json --file batch.csv seal.json")
 	o.runLines(o.takeExample("watch", "genesis.json\n", "genesis.json --count 1\n"))
 

@@ -50,6 +50,7 @@ Exit status: 0 success, 1 invalid proof or refusal, 2 usage or I/O error.`,
 		newProveCommand(),
 		newExportCommand(),
 		newAuditCommand(),
+		newReportCommand(),
 		newVersionCommand(),
 		newCompletionCommand(),
 	)

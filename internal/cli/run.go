@@ -3,16 +3,20 @@
 package cli
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/literal"
 	"laketon.example/laketon/internal/logqueue"
 	"laketon.example/laketon/internal/node"
 )
@@ -49,9 +53,23 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return node.Run(command.Context(), configuration, node.Environment{Host: host, Logger: logger, ReloadRequests: reloadRequests})
+		interval, err := readObservationInterval()
+		if err != nil {
+			return err
+		}
+		return node.Run(command.Context(), configuration, node.Environment{ObservationInterval: interval, Host: host, Logger: logger, ReloadRequests: reloadRequests})
 	}
 	return command
+}
+
+// readObservationInterval lets a rehearsal of the service report take less than an hour.
+func readObservationInterval() (time.Duration, error) {
+	const name = "LAKETON_OBSERVATION_INTERVAL"
+	interval, err := literal.ParseDuration(cmp.Or(os.Getenv(name), "1h"))
+	if err != nil || interval <= 0 || interval%time.Second != 0 || time.Hour%interval != 0 {
+		return 0, fmt.Errorf("%s=%q, expected whole seconds that divide an hour, such as 30s", name, os.Getenv(name))
+	}
+	return interval, nil
 }
 
 // openServiceLog returns a logger that never blocks on the standard error of command.

@@ -65,6 +65,8 @@ type Environment struct {
 	OpenNetwork    func(transport.Config) (transport.Network, error)
 	// FaultHook receives the writes and syncs of the overflow log and of received statements.
 	FaultHook diskfault.Hook
+	// ObservationInterval replaces the hour of the service report, unless it is 0.
+	ObservationInterval time.Duration
 }
 
 func (environment Environment) applyDefaults() Environment {

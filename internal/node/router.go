@@ -47,6 +47,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 	case route.ServiceMonitoring:
 		r.services.clockMonitor.HandleMessage(from, message.Body)
 		r.services.survey.HandleMessage(from, message)
+		r.services.observing.HandleMessage(from, message.Body)
 	case route.ServiceStamps:
 		r.services.stamps.HandleMessage(from, message.Body)
 	}

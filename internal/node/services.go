@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/node/lottery"
 	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/node/metrics"
+	"laketon.example/laketon/internal/node/observing"
 	"laketon.example/laketon/internal/node/persistence"
 	"laketon.example/laketon/internal/node/proofs"
 	"laketon.example/laketon/internal/node/signing"
@@ -31,6 +32,7 @@ import (
 type services struct {
 	turnout      *turnout.Tracker
 	tracer       *trace.Tracer
+	observing    *observing.Service
 	metrics      *metrics.Collector
 	clockMonitor *health.ClockMonitor
 	freshness    *freshness.Tracker
@@ -64,7 +66,8 @@ func (n *node) createServices() (err error) {
 	registry.MustRegister(n.stateFiles.ListMetrics()...)
 	n.credentials.registerChecks(registry, n.identity)
 	n.server.AddMetricsRoute(registry)
-	s.turnout = turnout.NewTracker(turnout.Config{Self: n.identity.ID, GetVerifier: n.trust.GetLatestVerifier, SendMessage: n.links.SendMessage})
+	n.createObservingService()
+	s.turnout = turnout.NewTracker(turnout.Config{RecordVote: s.observing.RecordVote, Self: n.identity.ID, GetVerifier: n.trust.GetLatestVerifier, SendMessage: n.links.SendMessage})
 	s.survey = health.NewSurvey(n.status, n.trust, n.links, n.archive, s.turnout.IsVoteMissing)
 	n.createTracer()
 	replicaConfig := replica.Config{
@@ -127,6 +130,8 @@ func (s *services) listTasks() []func(context.Context) {
 		s.garbage.RunCollections,
 		s.turnout.RunSamples,
 		s.tracer.RunUpdates,
+		s.observing.RunSamples,
+		s.observing.RunStamps,
 	}
 }
 

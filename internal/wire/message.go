@@ -72,6 +72,8 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[GroupSum]()},
 	{Type: reflect.TypeFor[RepeatRequest]()},
 	{Type: reflect.TypeFor[AnchorBundle]()},
+	{Type: reflect.TypeFor[ReleaseRequest]()},
+	{Type: reflect.TypeFor[ReleaseReply]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

@@ -112,6 +112,11 @@ func (tracker *Tracker) startDueSample(verifier *protocol.Verifier) {
 func (tracker *Tracker) startSample(verifier *protocol.Verifier, round uint64, count int) {
 	aggregators := drawAggregators(verifier, round, count)
 	previous := tracker.sample
+	if previous != nil && len(previous.sums) > 0 && tracker.config.RecordVote != nil {
+		for index, voteCount := range previous.voteCounts {
+			tracker.config.RecordVote(previous.verifier.MemberSet.Members[index].ID, 2*voteCount > len(previous.sums))
+		}
+	}
 	tracker.sample = &sample{
 		verifier: verifier, round: round, aggregators: aggregators, pendingAggregators: slices.Clone(aggregators), voteCounts: make([]int, verifier.GetMemberCount()),
 	}

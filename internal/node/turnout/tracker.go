@@ -34,6 +34,8 @@ type Config struct {
 	Self        protocol.MemberID
 	GetVerifier func() *protocol.Verifier
 	SendMessage func(message *wire.Message, recipients ...protocol.MemberID)
+	// RecordVote, if set, learns of each sample whether most of its verified sums contain the member.
+	RecordVote func(id protocol.MemberID, hasVoted bool)
 }
 
 type voteKey struct {
