@@ -237,13 +237,6 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 	for _, handover := range report.UnlinkedHandovers {
 		_ = writeRow(BySignatures, handover.describeDependency(), "unlinked_handover", formatNumber(handover.LastBatch))
 	}
-	_ = writeRow(report.getAuthenticator(report.LastBatch), report.Service.describeSlots(), "slots_served")
-	for _, outage := range report.Service.Outages {
-		_ = writeRow(report.getAuthenticator(outage.NextBatch), outage.describeSlots(), "outage", formatNumber(outage.NextBatch), "", outage.From)
-	}
-	for _, m := range report.Service.Members {
-		_ = writeRow(report.BatchesAuthenticatedBy, m.describeCounts(), "member_service", "", "", "", formatNumber(uint64(m.ID)), EscapeFormula(m.Name))
-	}
 	if listBatches != nil {
 		err = listBatches(func(b *Batch) error {
 			if b.LeaderlessRoundCount > 0 {
@@ -256,6 +249,13 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 			return writeRow(b.AuthenticatedBy, "", "batch", formatNumber(b.Batch), formatNumber(b.Round), b.Time, formatNumber(uint64(b.Leader)), EscapeFormula(b.LeaderName),
 				b.HeaderHash.String(), string(b.SealStatus), formatDigest(b.SealDigest), "", sealBatch, b.SealTime)
 		})
+	}
+	_ = writeRow(report.getAuthenticator(report.LastBatch), report.Service.describeSlots(), "slots_served")
+	for _, outage := range report.Service.Outages {
+		_ = writeRow(report.getAuthenticator(outage.NextBatch), outage.describeSlots(), "outage", formatNumber(outage.NextBatch), "", outage.From)
+	}
+	for _, m := range report.Service.Members {
+		_ = writeRow(report.BatchesAuthenticatedBy, m.describeCounts(), "member_service", "", "", "", formatNumber(uint64(m.ID)), EscapeFormula(m.Name))
 	}
 	writer.Flush()
 	return cmp.Or(err, writer.Error())
