@@ -55,7 +55,7 @@ func (explanation *Explanation) ListLines() []Line {
 	}
 	if explanation.IsLate {
 		if stepLabel = "late step"; explanation.IsCertified {
-			outcome = fmt.Sprintf("late; missed slots: %d, leaderless rounds: %d", explanation.MissedSlotCount, explanation.LeaderlessRoundCount)
+			outcome = fmt.Sprintf("late; empty slots before it: %d, leaderless rounds: %d", explanation.MissedSlotCount, explanation.LeaderlessRoundCount)
 		}
 	} else if explanation.IsCertified && explanation.WaitMillis == nil {
 		outcome = "certified for that slot in its first round"

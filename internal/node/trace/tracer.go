@@ -197,6 +197,10 @@ func hasTakenPart(trace *explain.Trace) bool {
 
 func (tracer *Tracer) applyEvent(now protocol.Instant, next event) {
 	open := tracer.open
+	// A start delivers the stored head again.
+	if next.certificate != nil && next.certificate.Header.Batch < open.Batch {
+		return
+	}
 	if head := tracer.head; head != nil && next.certificate == nil && next.round < tracer.getFirstRound() {
 		return
 	}
@@ -223,6 +227,10 @@ func (tracer *Tracer) applyEvent(now protocol.Instant, next event) {
 		}
 	}
 	tracer.openBatch(next.certificate, laterRounds)
+	// After a crash, the stalled batch opens only once the unsynced head is delivered.
+	if len(laterRounds) == 0 && !hasTakenPart(open) {
+		tracer.resumeStoredTrace()
+	}
 }
 
 func limitRounds(rounds []*explain.Round) []*explain.Round {
