@@ -87,7 +87,10 @@ func (c overloadCase) measureOverload(t *testing.T, seed uint64, memberCount, sl
 
 // journal/overload.md lists the cases of TestOverloadSweep that miss these limits.
 func TestOverloadCostsOnlyItsShare(t *testing.T) {
-	for _, c := range []overloadCase{{capacityPercent: 50}, {hasSilentThird: true, capacityPercent: 70}, {isPacketCap: true, capacityPercent: 50}} {
+	for _, c := range []overloadCase{
+		{capacityPercent: 50}, {hasSilentThird: true, capacityPercent: 70}, {isPacketCap: true, capacityPercent: 50},
+		{isOneSite: true, hasSilentThird: true, capacityPercent: 50}, {isPacketCap: true, capacityPercent: 70},
+	} {
 		t.Run(c.String(), func(t *testing.T) {
 			t.Parallel()
 			result := c.measureOverload(t, 1, 40, 60)
