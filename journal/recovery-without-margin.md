@@ -24,5 +24,17 @@ Shortening the 6 s instead would move leases at every heal, because queries succ
 
 With 30 members, a third of them with a node on each side, the longest gap was 2.17, 2.13 and 2.11 s, against 12.47, 12.19 and 12.26 s. The standbys had run for 12 s.
 
-`standby-on-both-sides` at 300 members still failed its limit in one run on a busy host: its logs show no pass by reach, and 86% were served after the heal.
-Its standbys start 5 s before the partition, and may not have learned each other's addresses. That cause is unconfirmed.
+## Standbys that have just started
+
+`standby-on-both-sides` at 300 members passed no lease by reach. Its standbys start 5 s before the partition. Logged surveys showed that they knew almost no other standby,
+and counted at most 102 of the 200 members that they needed. A first survey takes 4 s, and the holder relayed addresses only after two slow surveys in the stall.
+Holders now announce their nodes over the links, and relay those announcements at once.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 30 members on three cores, standbys 1 s old: longest gap in three alternating runs | 16.7, 16.5, 16.7 s: the whole partition | 13.1, 5.5, 5.2 s |
+| 300 members, the scenario's first 24 s, one run: leases passed by the quick survey | 0 of 99 | 89 of 99, after 5 to 8 s |
+| the same: a batch within 19 s | no | **no** |
+
+The two runs at 300 are not comparable: steal was 21 to 57% during the start of the first, and 1 to 6% in the second. A quick survey, with a TCP connection to every node, took 1.2 to 3.6 s
+on the saturated host, and 16 of 148 counted no quorum. That quorum needs all 99. Whether the new holders would then link in time was not examined.

@@ -48,6 +48,9 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 		r.services.clockMonitor.HandleMessage(from, message.Body)
 		r.services.survey.HandleMessage(from, message)
 		r.services.observing.HandleMessage(from, message.Body)
+		if r.services.failover != nil {
+			r.services.failover.HandleMessage(from, message.Body)
+		}
 	case route.ServiceStamps:
 		r.services.stamps.HandleMessage(from, message.Body)
 	}

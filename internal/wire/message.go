@@ -74,6 +74,7 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[AnchorBundle]()},
 	{Type: reflect.TypeFor[ReleaseRequest]()},
 	{Type: reflect.TypeFor[ReleaseReply]()},
+	{Type: reflect.TypeFor[NodesAnnouncement]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

@@ -39,3 +39,9 @@ func (m *NodesResponse) Transcode(c *codec.Codec) {
 	c.Bool(&m.HasSigner)
 	codec.Slice(c, &m.Addresses, MaxNodeCount)
 }
+
+// NodesAnnouncement tells a linked member the addresses of the sender's nodes. They only direct queries.
+type NodesAnnouncement struct{ Addresses []NodeAddress }
+
+// Transcode implements [codec.Value].
+func (m *NodesAnnouncement) Transcode(c *codec.Codec) { codec.Slice(c, &m.Addresses, MaxNodeCount) }

@@ -37,7 +37,7 @@ func (survey *reachSurvey) takeQuickSurvey(now time.Time) bool {
 func (survey *reachSurvey) measureQuickReach(ctx context.Context, status remote.Status) remote.Reach {
 	set := survey.trust.GetLatestVerifier().MemberSet
 	timeout := max(minQuickQueryTimeout, quickRoundTripCount*time.Duration(set.Parameters.MaxRoundTripMillis)*time.Millisecond)
-	targets := survey.listTargets(set, nil, nil)
+	targets := survey.listTargets(set, nil, readRelayedAddresses(status.Session, set))
 	var queries sync.WaitGroup
 	for _, index := range rand.Perm(len(targets)) {
 		queries.Go(func() {

@@ -60,6 +60,7 @@ type reachSurvey struct {
 	// nodeAddresses holds what each member has answered about its nodes. It only directs queries.
 	nodeAddresses map[protocol.MemberID][]wire.NodeAddress
 	addressFile   nodeAddressFile
+	relay         addressRelay
 	// hasSurveyed is set once a survey of this process has ended.
 	hasSurveyed bool
 }
@@ -85,22 +86,22 @@ func (survey *reachSurvey) measureStall() time.Duration {
 func (survey *reachSurvey) runSurveys(ctx context.Context) {
 	survey.addressFile.loadAddresses(survey.nodeAddresses)
 	var previous remote.Status
-	var idleDueAt, stalledDueAt time.Time
+	var idleDueAt, stalledDueAt, relayDueAt time.Time
 	for channels.WaitForDelay(ctx, leaseCheckInterval) {
 		status, stallDuration, now := survey.client.GetStatus(), survey.measureStall(), time.Now()
 		if status.Session != previous.Session || status.Role != previous.Role {
 			previous, idleDueAt, stalledDueAt = status, now.Add(firstReachDelay), time.Time{}
 		}
+		if status.Role == remote.RoleHolder && survey.shared.hasOtherNode.Load() && now.After(relayDueAt) {
+			survey.relayNodeAddresses(now, status.Session)
+			relayDueAt = now.Add(relayInterval)
+		}
 		switch {
 		case status.Session == nil:
 		case survey.takeQuickSurvey(now) && survey.shared.hasOtherNode.Load():
-			status.Session.ReportReach(survey.measureQuickReach(ctx, status))
+			survey.reportReach(status, survey.measureQuickReach(ctx, status), now)
 		case stallDuration > 0 && now.After(stalledDueAt) && (survey.shared.hasOtherNode.Load() || len(survey.nodeAddresses) > 0):
-			reach := survey.surveyNodes(ctx, status)
-			status.Session.ReportReach(reach)
-			if status.Role == remote.RoleHolder && !reach.HasQuorum && survey.shared.hasOtherNode.Load() {
-				survey.relayNodeAddresses(ctx, status.Session)
-			}
+			survey.reportReach(status, survey.surveyNodes(ctx, status), now)
 			survey.addressFile.saveAddresses(survey.nodeAddresses)
 			stalledDueAt = time.Now().Add(min(stallDuration/2, maxStalledReachInterval))
 		case stallDuration == 0 && now.After(idleDueAt) && status.Role == remote.RoleStandby:
@@ -109,6 +110,12 @@ func (survey *reachSurvey) runSurveys(ctx context.Context) {
 			idleDueAt = time.Now().Add(idleReachInterval)
 		}
 	}
+}
+
+func (survey *reachSurvey) reportReach(status remote.Status, reach remote.Reach, startedAt time.Time) {
+	status.Session.ReportReach(reach)
+	survey.shared.logger.Info("rounds have stalled; this node reports its reach to the signer", "member_count", reach.MemberCount, "has_quorum", reach.HasQuorum,
+		"is_quick", reach.IsQuick, "duration", time.Since(startedAt).Round(time.Millisecond))
 }
 
 // getQueryInterval gives the first survey the rate of a stall: until that survey ends, a partition can cut off the nodes that name the other standbys.

@@ -97,3 +97,26 @@ func TestQuickSurveyIsDueOnceInStallAndAtBoundedRate(t *testing.T) {
 		require.Equal(t, step.expected, survey.takeQuickSurvey(time.UnixMilli(step.nowMillis)), "%+v", step)
 	}
 }
+
+func TestAddressesAreAnnouncedOnChangeAndToNewLinks(t *testing.T) {
+	type ids = []protocol.MemberID
+	relay, now := new(addressRelay), time.Unix(1000, 0)
+	first, second := []wire.NodeAddress{"a:1", "b:1"}, []wire.NodeAddress{"a:1", "c:1"}
+	require.Equal(t, ids{1, 2}, relay.takeRecipients(now, first, ids{1, 2}))
+	require.Empty(t, relay.takeRecipients(now, first, ids{1}))
+	require.Equal(t, ids{2}, relay.takeRecipients(now, first, ids{1, 2}), "member 2 has linked again")
+	require.Equal(t, ids{1, 2}, relay.takeRecipients(now, second, ids{1, 2}))
+	require.Equal(t, ids{1, 2}, relay.takeRecipients(now.Add(idleReachInterval), second, ids{1, 2}))
+}
+
+func TestAnnouncementsArePublishedOnChangeAndToNewSessions(t *testing.T) {
+	relay, session, addresses := new(addressRelay), new(remote.Session), []wire.NodeAddress{"a:1", "b:1"}
+	relay.recordAnnouncement(2, addresses)
+	require.Equal(t, nodeAddressPage{{Member: 2, Addresses: addresses}}, relay.takeUnpublished(session))
+	relay.recordAnnouncement(2, addresses)
+	require.Empty(t, relay.takeUnpublished(session))
+	relay.recordAnnouncement(1, addresses)
+	expected := nodeAddressPage{{Member: 1, Addresses: addresses}, {Member: 2, Addresses: addresses}}
+	require.Equal(t, expected, relay.takeUnpublished(session))
+	require.Equal(t, expected, relay.takeUnpublished(new(remote.Session)))
+}

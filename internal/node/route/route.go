@@ -23,7 +23,7 @@ func ClassifyMessage(body wire.Body) Service {
 		return ServiceMembership
 	case *wire.HistoryRequest, *wire.HistoryResponse, *wire.FrontierRequest, *wire.FrontierResponse:
 		return ServiceHistory
-	case *wire.ClockRequest, *wire.ClockReply, *wire.HealthRequest, *wire.HealthReport, *wire.VoteSum, *wire.ReleaseRequest, *wire.ReleaseReply:
+	case *wire.ClockRequest, *wire.ClockReply, *wire.HealthRequest, *wire.HealthReport, *wire.VoteSum, *wire.ReleaseRequest, *wire.ReleaseReply, *wire.NodesAnnouncement:
 		return ServiceMonitoring
 	case *wire.CarryRequest, *wire.CarryProof:
 		return ServiceStamps
