@@ -38,6 +38,18 @@ So pacing alone did not save the slots on that host. Three runs of 5a3d1ac on an
 
 With 60 members in three regions, the mean CPU time of all roles was 14.5, 14 and 12.5 ms a slot, against 18.5, 16 and 16.5 for 929a8fa. That includes group collectors and the early round.
 
+## The polling interval is part of the measured delay
+
+The checker counts a proof when its client has fetched it, so polling every 5 s adds up to 5 s. Alternating runs of the same node code on an otherwise idle machine of 32 cores:
+
+| Polled every | Last proof, s | Slots missed | Wait p99 in the flood / before it, ms | Steal, core-seconds |
+| --- | --- | --- | --- | --- |
+| 5 s | 9.5, 10.01, 9.4 | 0, 1, 0 | 168 / 48, 1,227 / 52, 126 / 59 | 4, 31, 10 |
+| 1 s | 5.6, 6.2, 5.9 | 0, 0, 0 | 113 / 51, 246 / 58, 82 / 47 | 19, 25, 2 |
+
+Five of the six miss the limit of twice the earlier p99. On a host shared with other jobs the deadline is missed either way: 12.8 s and 8 slots at 5 s, and 11.0 s and 13 slots at 1 s.
+There `evidence-storm` had its last proof 0, 0 and 1.8 s after the heal. Its third run, beside the whole test suite, failed the limits on served slots.
+
 ## Quadratic traffic that remains
 
 **Carry requests cannot go to a verifiable sample.** A coordinator chooses `q` anchors, so it can leave out any known sample of up to `n - q` members. A secret sample fails too:

@@ -56,6 +56,9 @@ The coordinator still sends each member with a stamp root its own path: 399 copi
 At 1,000 healthy members the wait was 31 / 49 ms, with 54 frames at a member and 976 at a collector. With 333 liars and an honest first coordinator, all 20 slots were served at 48 / 53 ms,
 and the coordinator handled 2,528 frames. The highest count of one node in one slot was 3,047 healthy and 5,457 under attack; a ticket or seal goes to all 999 others.
 
+With 333 liars on 125 machines of 40,000 packets a second, 80% of the pairs in 20 slots were served, and the busiest node had 19,106 frames. The cause was not traced.
+In another 10 slots without a cap it had 7,179, and honest members sent their anchors directly: 1,586 a slot.
+
 At 3,000 healthy members, all 4 measured slots were served at 33 / 43 ms. The simulation took 17 minutes and over 20 GB. A member handled 54 frames, a collector 1,542
 and the coordinator 7,024, because most members were sending their anchors directly. They had probably fallen back during the start; that was not traced.
 
