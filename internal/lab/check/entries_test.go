@@ -64,6 +64,10 @@ func TestFindExactlyThePlantedEntryViolation(t *testing.T) {
 		"never delivered":  {editStream(10, batchCount, func(batch *history.EntryBatch) { batch.Own = nil }), []string{"acknowledged_entries_final"}},
 		"stopped stream":   {removeFromStream(10, batchCount), []string{"acknowledged_entries_final"}},
 		"within the grace": {removeFromStream(12, batchCount), nil},
+		"stopped stream, and a batch after the observation": {func(f *fixture) {
+			removeFromStream(10, batchCount)(f)
+			f.editRecords(func(record history.Record) bool { return record.Observed != nil }, func(record *history.Record) { record.At = getSlotStart(batchCount) })
+		}, []string{"acknowledged_entries_final"}},
 		"wrong proof": {func(f *fixture) {
 			f.addRecord(getInstant(21), history.Record{Entries: &history.Entries{Proof: &history.EntryProof{Batch: 2, Violation: "invalid Merkle path"}}})
 		}, []string{"entry_proofs"}},
