@@ -49,7 +49,7 @@ The fake node hid a defect that real processes showed: a restarted leaver waited
 
 | Version | Cores | Result |
 | --- | --- | --- |
-| before the fixes of the leaver's restart and of bootstrapping | 3 | It failed. `lowest_ticket` was violated in 4 of 75 cases; the one member examined had a gateway that lacked peers' records for about 20 s after the power loss. `acknowledged_entries_final` was not exercised. |
+| before the fixes of the leaver's restart and of bootstrapping | 3 | It failed. `lowest_ticket` was violated in 4 of 75 cases; the one member examined had a gateway that lacked peers' records for about 20 s after the power loss. That was [the checker's error](independent-check-final.md). `acknowledged_entries_final` was not exercised. |
 | with both | 32 | No violation: 93,260 entries, p50 1.3 s, p99 8.9 s; 160 sealed, 20 void and 1 invalid batch. Each leaver drained its 36 to 92 pending entries. |
 
 The liars' second seals convict them, so they led only 20 batches. No scenario has a joiner or two gateways of one firm; only the tests on a fake chain do.

@@ -33,7 +33,7 @@ type checkers struct {
 
 func newCheckers(available *availability) checkers {
 	return checkers{
-		chain: &chainChecker{available}, clients: &clientChecker{available}, election: &electionChecker{available},
+		chain: &chainChecker{available}, clients: &clientChecker{available}, election: &electionChecker{newGatewayPresence(available)},
 		evidence: newEvidenceChecker(available), membership: &membershipChecker{available.chainIndex}, progress: &progressChecker{available},
 		seals: &sealChecker{available}, statements: &statementChecker{available.recording}, time: &timeChecker{available},
 		entries: newEntryChecker(available),

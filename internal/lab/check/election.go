@@ -38,7 +38,7 @@ func isPlausible(count, trialCount int, probability float64) bool {
 }
 
 // electionChecker judges the choice of leaders.
-type electionChecker struct{ *availability }
+type electionChecker struct{ *gatewayPresence }
 
 // listTimelySpans returns when member reported that it votes, and no fault could have made its ticket late.
 func (c *electionChecker) listTimelySpans(member protocol.MemberID) spans {
@@ -63,7 +63,8 @@ func (c *electionChecker) listTimelyTickets(member protocol.MemberID) map[uint64
 	// A member learns that a batch is next but one from the certificate two batches before it.
 	for _, earlier := range c.deliveries[member] {
 		header := c.byBatch[earlier.Batch+2]
-		if header == nil || c.byBatch[earlier.Batch+1] == nil || !timely.covers(span{earlier.firstSeen, header.firstSeen}) || !c.isEligible(member, header) {
+		if header == nil || c.byBatch[earlier.Batch+1] == nil || !timely.covers(span{earlier.firstSeen, header.firstSeen}) ||
+			!c.isEligible(member, header) || c.mayStandOut(member, header) {
 			continue
 		}
 		verifier := c.getVerifier(header)
