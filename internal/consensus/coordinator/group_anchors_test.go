@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/payload"
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+func TestBundledAnchorReplacesExpiredEarlyAnchor(t *testing.T) {
+	const earlyTime, bundledTime = testnet.StartTimeUnixMillis, testnet.StartTimeUnixMillis + 500
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	m := &local.Member{State: safety.NewState(network.Trust, nil), Peers: local.NewPeers(0, new(admission.Offenders))}
+	m.SetMembers(network.Verifier.MemberSet)
+	pool, verifier := &anchorPool{member: m, payload: payload.New(m, nil, nil)}, network.Verifier
+	ticket := &protocol.TicketClaim{Proof: network.Keys[0].ProveTicket(verifier.BuildTicketInput(m.Child.Seed, m.Child.Batch))}
+	signAnchor := func(id protocol.MemberID, timeUnixMillis int64) wire.Anchor {
+		anchor := protocol.Anchor{Member: id, Round: m.Round, Batch: m.Child.Batch, TimeUnixMillis: timeUnixMillis, Ticket: ticket}
+		anchor.Signature = network.Keys[id].SignIdentity(anchor.BuildMessage(verifier.NetworkID, verifier.MemberSetHash))
+		return wire.Anchor{Anchor: anchor}
+	}
+	var bundled []wire.Anchor
+	for _, peer := range m.Others {
+		pool.addAnchor(peer, new(signAnchor(peer.ID, earlyTime)), m.Round-1)
+		bundled = append(bundled, signAnchor(peer.ID, bundledTime))
+	}
+	m.Now.Monotonic += 2 * m.GetEarlyAnchorLifetime()
+	require.Nil(t, pool.collectAnchors())
+
+	pool.bundles = []receivedBundle{{m.GetPeer(1), wire.BuildAnchorBundle(bundled)}}
+	actual := pool.collectAnchors()
+	require.Len(t, actual, verifier.QuorumSize)
+	for _, held := range actual {
+		require.EqualValues(t, bundledTime, held.anchor.TimeUnixMillis)
+	}
+}
