@@ -10,6 +10,12 @@ function readSample(name: string): Buffer {
   return readFileSync(join("../testdata/version-1/documents", name));
 }
 
+/** Returns the receipts of contents as one document. */
+async function stampContents(url: string, ...contents: string[]): Promise<string> {
+  const body = JSON.stringify({ digests: contents.map((content) => createHash("sha256").update(content).digest("hex")) });
+  return (await fetch(`${url}/v1/stamps?wait=60s`, { method: "POST", headers: { "Content-Type": "application/json" }, body })).text();
+}
+
 /** Chooses files by name and content, and returns each one's verdict and text. */
 async function verifyFiles(page: Page, files: Record<string, string | Buffer>) {
   await page.setInputFiles("#files", Object.entries(files).map(([name, content]) => ({ name, mimeType: "", buffer: Buffer.from(content) })));
@@ -108,10 +114,16 @@ testInBrowsers("verifying files", async (context, page) => {
 
   await context.test("a receipt is compared with its original, even one that resembles a checkpoint", async () => {
     const original = JSON.stringify({ type: "checkpoint", text: "contract".repeat(1 << 20) });
-    const body = JSON.stringify({ digests: [createHash("sha256").update(original).digest("hex")] });
-    const receipt = await (await fetch(`${url}/v1/stamps?wait=60s`, { method: "POST", headers: { "Content-Type": "application/json" }, body })).text();
+    const receipt = await stampContents(url, original);
     assert.deepEqual(await listOutcomes({ "g1.json": genesis, "receipt.json": receipt, "right.json": original, "wrong.json": `${original} ` }), ["loaded", "valid", "matched", "mismatched"]);
     assert.match((await verifyFiles(page, { "alone.json": receipt }))[0]!.text, /No original matches/);
+  });
+
+  await context.test("a stamped document keeps its own verdict", async () => {
+    const forged = certificate.replace(/"batch":\s*2/, '"batch":3');
+    const actual = await verifyFiles(page, { "stamps.json": await stampContents(url, forged, certificate), "forged.json": forged, "genuine.json": certificate });
+    assert.deepEqual(actual.map(({ outcome }) => outcome), ["valid", "refused", "valid"]);
+    for (const { text } of actual.slice(1)) assert.match(text, /It is the original of "stamps.json"/);
   });
 
   await context.test("handovers count for later drops only if their own had no refusal", async () => {
