@@ -87,7 +87,8 @@ func (interval *Interval) Transcode(c *codec.Codec) {
 	c.Uint32(&interval.DurationMillis)
 }
 
-var intervalSize = len(codec.Encode(new(Interval)))
+// minRecordSize bounds the number of index entries that a Byzantine node's answer can cause.
+var intervalSize, minRecordSize = len(codec.Encode(new(Interval))), len(codec.Encode(new(Record)))
 
 // GetEnd returns the first instant after interval.
 func (interval *Interval) GetEnd() time.Time {
@@ -202,8 +203,10 @@ func ScanRecords(input io.Reader, visitRecord func(interval Interval, encoded []
 			return nil
 		}
 		var interval Interval
-		if err == nil {
-			err = codec.Decode(encoded[:min(len(encoded), intervalSize)], &interval)
+		if err == nil && len(encoded) < minRecordSize {
+			err = fmt.Errorf("byteCount=%d, expected at least %d", len(encoded), minRecordSize)
+		} else if err == nil {
+			err = codec.Decode(encoded[:intervalSize], &interval)
 		}
 		if err != nil {
 			return fmt.Errorf("expected a complete observation record: %w", err)

@@ -173,3 +173,9 @@ func BenchmarkMonthOf300Members(b *testing.B) {
 	require.NoError(b, err)
 	b.ReportMetric(float64(information.Size())/1e6, "MB")
 }
+
+func TestRecordsOfOnlyAnIntervalAreNotIndexed(t *testing.T) {
+	content := observation.Framing.AppendRecord(nil, codec.Encode(&observation.Interval{StartUnixMillis: 1}))
+	err := new(observation.Collection).AddFile(bytes.NewReader(content), time.UnixMilli(0), time.UnixMilli(2))
+	require.ErrorContains(t, err, "byteCount=13, expected at least")
+}
