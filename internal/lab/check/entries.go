@@ -90,8 +90,8 @@ func (c *entryChecker) checkCompleteness(result *Result) {
 	}
 	result.Note = c.describeLatencies()
 	due, last := c.batches[len(c.batches)-1-entryGraceBatchCount], c.batches[len(c.batches)-1]
-	// The last batch can be recorded just after the observation ends, when every member counts as absent.
-	set, grace := c.getVerifier(last).MemberSet, span{c.batches[len(c.batches)-entryGraceBatchCount].firstSeen, min(last.firstSeen, c.end)}
+	// The last batch can be recorded just after the observation ends on some host, whose members then count as absent.
+	set, grace := c.getVerifier(last).MemberSet, span{c.batches[len(c.batches)-entryGraceBatchCount].firstSeen, min(c.batches[len(c.batches)-2].firstSeen, c.end)}
 	connected := slices.DeleteFunc(slices.Clone(c.applications), func(records []history.Record) bool {
 		member := records[0].Entries.Member
 		return set.FindMember(member) == nil || uniteSpans(c.listAbsences(member), c.faults.listFaults(member, history.FaultImpaired, history.FaultSignerDown), c.faults.partitioned).overlaps(grace)

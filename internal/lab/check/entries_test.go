@@ -68,6 +68,11 @@ func TestFindExactlyThePlantedEntryViolation(t *testing.T) {
 			removeFromStream(10, batchCount)(f)
 			f.editRecords(func(record history.Record) bool { return record.Observed != nil }, func(record *history.Record) { record.At = getSlotStart(batchCount) })
 		}, []string{"acknowledged_entries_final"}},
+		"stopped stream, and a host that observes longer": {func(f *fixture) {
+			removeFromStream(10, batchCount)(f)
+			f.editRecords(func(record history.Record) bool { return record.Observed != nil }, func(record *history.Record) { record.At = getSlotStart(batchCount) })
+			f.addRecord(getInstant(25), history.Record{Observed: &history.Observed{Members: honestMembers[:1], Start: getInstant(-1)}})
+		}, []string{"acknowledged_entries_final"}},
 		"wrong proof": {func(f *fixture) {
 			f.addRecord(getInstant(21), history.Record{Entries: &history.Entries{Proof: &history.EntryProof{Batch: 2, Violation: "invalid Merkle path"}}})
 		}, []string{"entry_proofs"}},
