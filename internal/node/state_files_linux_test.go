@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/storage/statefile/statefiletest"
+	"laketon.example/laketon/internal/storage/tracelog"
 )
 
 // listStateFiles returns the restart marker of member, and the files that its node has written. It omits the empty lock files.
@@ -26,7 +27,8 @@ func listStateFiles(t *testing.T, cluster *nodetest.Cluster, index int) []string
 	paths = append(paths, filepath.Join(filepath.Dir(member.Config.VoteLogFile), handoverlog.SetNumberFileName),
 		signer.GetMarkerPath(cluster.Trust.GetVerifier(0).MemberSet.Members[index].OwnerKey))
 	require.NoError(t, filepath.WalkDir(member.Config.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && filepath.Ext(path) != ".tmp" {
+		// Traces are diagnostics, which no node restores, and only a late batch creates their file.
+		if err == nil && !entry.IsDir() && filepath.Ext(path) != ".tmp" && !slices.Contains(tracelog.FileNames[:], entry.Name()) {
 			paths = append(paths, path)
 		}
 		return err
