@@ -92,21 +92,27 @@ func (c *entryChecker) checkCompleteness(result *Result) {
 	due, last := c.batches[len(c.batches)-1-entryGraceBatchCount], c.batches[len(c.batches)-1]
 	// The last batch can be recorded just after the observation ends on some host, whose members then count as absent.
 	set, grace := c.getVerifier(last).MemberSet, span{c.batches[len(c.batches)-entryGraceBatchCount].firstSeen, min(c.batches[len(c.batches)-2].firstSeen, c.end)}
+	// An application that resumed after a power loss must show what its predecessors had acknowledged too.
+	acknowledgedCounts, latestStarts := make(map[protocol.MemberID]int), make(map[protocol.MemberID]history.Instant)
+	for _, records := range c.applications {
+		member := records[0].Entries.Member
+		latestStarts[member] = max(latestStarts[member], records[0].At)
+		for _, record := range records {
+			if record.At < grace.start {
+				acknowledgedCounts[member] = max(acknowledgedCounts[member], record.Entries.AcknowledgedCount)
+			}
+		}
+	}
 	connected := slices.DeleteFunc(slices.Clone(c.applications), func(records []history.Record) bool {
 		member := records[0].Entries.Member
-		return set.FindMember(member) == nil || uniteSpans(c.listAbsences(member), c.faults.listFaults(member, history.FaultImpaired, history.FaultSignerDown), c.faults.partitioned).overlaps(grace)
+		return records[0].At < latestStarts[member] || set.FindMember(member) == nil || uniteSpans(c.listAbsences(member), c.faults.listFaults(member, history.FaultImpaired, history.FaultSignerDown), c.faults.partitioned).overlaps(grace)
 	})
 	if len(connected) < protocol.ComputeStorerThreshold(len(set.Members)) {
 		return
 	}
 	for _, records := range connected {
-		var acknowledgedCount, shownCount int
+		acknowledgedCount, shownCount := acknowledgedCounts[records[0].Entries.Member], 0
 		var lastBatch uint64
-		for _, record := range records {
-			if record.At < grace.start {
-				acknowledgedCount = max(acknowledgedCount, record.Entries.AcknowledgedCount)
-			}
-		}
 		for _, batch := range iterateStream(records) {
 			lastBatch = batch.Batch
 			for _, own := range batch.Own {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
@@ -45,6 +46,25 @@ func isStreamed(record history.Record, first, last uint64) bool {
 	return entries != nil && entries.Member == 2 && entries.Streamed != nil && first <= entries.Streamed.Batch && entries.Streamed.Batch <= last
 }
 
+// resumeApplication ends the application of member 2 at batch 10. Its successor posts nothing, and streams its own entries up to lastOwnBatch.
+func resumeApplication(lastOwnBatch uint64) func(*fixture) {
+	return func(f *fixture) {
+		writer, err := history.CreateWriter(f.directory, "resumed")
+		require.NoError(f.t, err)
+		for _, record := range f.records {
+			if isStreamed(record, 1, batchCount) {
+				streamed := *record.Entries.Streamed
+				if streamed.Batch > lastOwnBatch {
+					streamed.Own = nil
+				}
+				writer.BufferRecord(history.Record{At: max(record.At, getSlotStart(12)), Entries: &history.Entries{Member: 2, Streamed: &streamed}})
+			}
+		}
+		require.NoError(f.t, writer.Close())
+		removeFromStream(10, batchCount)(f)
+	}
+}
+
 var entryPromises = []string{"identical_entry_streams", "stream_follows_seals", "entries_once_in_order", "acknowledged_entries_final", "entry_proofs"}
 
 func TestFindExactlyThePlantedEntryViolation(t *testing.T) {
@@ -73,6 +93,8 @@ func TestFindExactlyThePlantedEntryViolation(t *testing.T) {
 			f.editRecords(func(record history.Record) bool { return record.Observed != nil }, func(record *history.Record) { record.At = getSlotStart(batchCount) })
 			f.addRecord(getInstant(25), history.Record{Observed: &history.Observed{Members: honestMembers[:1], Start: getInstant(-1)}})
 		}, []string{"acknowledged_entries_final"}},
+		"resumed application": {resumeApplication(batchCount), nil},
+		"resumed application that lacks an acknowledged entry": {resumeApplication(9), []string{"acknowledged_entries_final"}},
 		"wrong proof": {func(f *fixture) {
 			f.addRecord(getInstant(21), history.Record{Entries: &history.Entries{Proof: &history.EntryProof{Batch: 2, Violation: "invalid Merkle path"}}})
 		}, []string{"entry_proofs"}},
