@@ -15,6 +15,7 @@ import (
 
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/credentialcheck"
 	"laketon.example/laketon/internal/gateway"
 )
 
@@ -62,7 +63,9 @@ It needs the firm's node and a network with max_batch_mib above 0, and stops on 
 		}
 		logger, closeLog := openServiceLog(command, configuration.LogLevel, configuration.LogsJSON)
 		defer closeLog()
-		options.Logger = logger
+		gauges := credentialcheck.NewGauges()
+		options.Logger, options.FurtherMetrics = logger, gauges.ListMetrics()
+		go runGatewayCredentialChecks(command.Context(), configuration, gauges, logger)
 		return gateway.Run(command.Context(), options)
 	}
 	return command
@@ -79,14 +82,8 @@ func loadGatewayOptions(configuration *config.GatewayConfig) (options gateway.Co
 		PeerAddress: configuration.PeerAddress, BootstrapAddresses: configuration.BootstrapAddresses,
 		MaxUploadMbit: int(configuration.MaxUploadMbit), RetainedBatchCount: configuration.RetainedBatchCount, ReplayBatchCount: configuration.ReplayBatchCount,
 	}
-	if options.Token, err = config.LoadToken(configuration.TokenFile); err != nil {
-		return options, nil, fmt.Errorf("token_file: %w", err)
-	}
-	if configuration.APICertificateFile == "" {
-		return options, nil, nil
-	}
-	certificate, err := config.LoadKeyPair("api_tls_certificate_file", configuration.APICertificateFile, "api_tls_key_file", configuration.APIKeyFile)
-	return options, &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}, err
+	options.Token, apiTLS, err = loadGatewayAPICredentials(configuration)
+	return options, apiTLS, err
 }
 
 func newGatewayNodeClient(configuration *config.GatewayConfig) (*client.Client, error) {
@@ -102,10 +99,7 @@ func newGatewayNodeClient(configuration *config.GatewayConfig) (*client.Client, 
 	if err := nodeClient.CheckTokenTransport(); err != nil {
 		return nil, fmt.Errorf("node_url: %w, or allow_cleartext_token", err)
 	}
-	if nodeClient.Token, err = config.LoadToken(configuration.NodeTokenFile); err != nil {
-		return nil, fmt.Errorf("node_token_file: %w", err)
-	}
-	nodeClient.HTTPClient.Transport, err = newGatewayNodeTransport(configuration)
+	nodeClient.Token, nodeClient.HTTPClient.Transport, err = loadGatewayNodeCredentials(configuration)
 	return nodeClient, err
 }
 

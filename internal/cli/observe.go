@@ -21,6 +21,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/credentialcheck"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/storage/archive"
 )
@@ -87,7 +88,9 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 		defer closeLog()
 		var tlsConfig *tls.Config
 		if *certificateFile != "" {
-			if tlsConfig, err = watchKeyPair(command.Context(), *certificateFile, *keyFile, reloadRequests, logger); err != nil {
+			gauges := credentialcheck.NewGauges()
+			configuration.FurtherMetrics = gauges.ListMetrics()
+			if tlsConfig, err = watchKeyPair(command.Context(), *certificateFile, *keyFile, gauges, reloadRequests, logger); err != nil {
 				return err
 			}
 		}
@@ -102,14 +105,14 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 }
 
 // watchKeyPair returns a configuration with the last valid content of the files, which it reloads until ctx ends.
-func watchKeyPair(ctx context.Context, certificateFile, keyFile string, reloadRequests <-chan os.Signal, logger *slog.Logger) (*tls.Config, error) {
+func watchKeyPair(ctx context.Context, certificateFile, keyFile string, gauges *credentialcheck.Gauges, reloadRequests <-chan os.Signal, logger *slog.Logger) (*tls.Config, error) {
 	var current atomic.Pointer[tls.Certificate]
 	loadFiles := func() error {
 		certificate, err := config.LoadKeyPair("--tls-certificate-file", certificateFile, "--tls-key-file", keyFile)
 		if err == nil {
 			current.Store(&certificate)
 		}
-		return err
+		return gauges.RecordResult("api", credentialcheck.GetExpiry(current.Load()), err)
 	}
 	if err := loadFiles(); err != nil {
 		return nil, err

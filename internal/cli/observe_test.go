@@ -32,4 +32,9 @@ func TestObserverReportsStatusAndReloadsCertificate(t *testing.T) {
 	runShell(t, o.directory, fmt.Sprintf(`openssl req -x509 -newkey ed25519 -nodes -subj /CN=renewed -addext subjectAltName=IP:127.0.0.1 -out %q -keyout %q
 kill -HUP $(cat observer.pid)`, certificateFile, keyFile))
 	waitForStatus()
+
+	fetchMetrics := fmt.Sprintf("curl -fsS --cacert %q https://%s/metrics", certificateFile, address)
+	require.Contains(t, runShell(t, o.directory, fetchMetrics), `laketon_credential_failing{credential="api"} 0`)
+	runShell(t, o.directory, fmt.Sprintf(`rm %q; kill -HUP $(cat observer.pid)
+timeout 45 sh -c 'until "$@" | grep "^laketon_credential_failing.* 1$"; do sleep 0.1; done' sh %s`, keyFile, fetchMetrics))
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// credentialReloadInterval serves files that are renewed without a signal, such as mounted secrets.
-const credentialReloadInterval = time.Minute
+// CredentialReloadInterval serves files that are renewed without a signal, such as mounted secrets.
+const CredentialReloadInterval = time.Minute
 
 // RunCredentialReloads calls loadFiles periodically and for each of requests, until ctx ends.
 func RunCredentialReloads(ctx context.Context, requests <-chan os.Signal, logger *slog.Logger, loadFiles func() error) {
@@ -19,7 +19,7 @@ func RunCredentialReloads(ctx context.Context, requests <-chan os.Signal, logger
 			return
 		case <-requests:
 			isRequested = true
-		case <-time.After(credentialReloadInterval):
+		case <-time.After(CredentialReloadInterval):
 		}
 		err := loadFiles()
 		if err != nil && (isRequested || !isFailing) {

@@ -19,6 +19,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/gateway/chain"
@@ -71,6 +73,7 @@ type Config struct {
 	// DiscardPending receives each pending key whose outcome peers have pruned. If it is nil, Run fails instead.
 	DiscardPending func(key string)
 	Logger         *slog.Logger
+	FurtherMetrics []prometheus.Collector
 	Testing        TestOptions
 }
 
@@ -106,6 +109,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		UploadBytesPerSecond: cmp.Or(float64(config.MaxUploadMbit)*1e6/8, math.Inf(1)),
 		Chain:                &chain.Chain{Node: config.Node}, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
 	}}
+	gateway.Metrics.Registry.MustRegister(config.FurtherMetrics...)
 	var serveErr error
 	defer func() {
 		stop()

@@ -64,7 +64,7 @@ func (n *node) createServices() (err error) {
 		Self: n.identity.ID, Config: n.config, Trust: n.trust, Clock: n.clock, Links: n.links, Status: n.status, Feed: n.feed, Archive: n.archive,
 	})
 	registry.MustRegister(n.stateFiles.ListMetrics()...)
-	n.credentials.registerChecks(registry, n.identity)
+	n.credentials.registerChecks(registry, n.identity, n.signerClient)
 	n.server.AddMetricsRoute(registry)
 	n.createObservingService()
 	s.turnout = turnout.NewTracker(turnout.Config{RecordVote: s.observing.RecordVote, Self: n.identity.ID, GetVerifier: n.trust.GetLatestVerifier, SendMessage: n.links.SendMessage})

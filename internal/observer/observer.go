@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/descriptors"
@@ -37,7 +39,7 @@ const (
 	ownDescriptorCount = 128
 )
 
-// Config describes a directory and the sources that fill it. Only RetainedBatchCount and SetNumberDirectory may be zero.
+// Config describes a directory and the sources that fill it. Only RetainedBatchCount, SetNumberDirectory and FurtherMetrics may be zero.
 type Config struct {
 	Genesis   *document.Genesis
 	Directory string
@@ -48,6 +50,7 @@ type Config struct {
 	NodeURLs           []string
 	Transport          *http.Transport
 	Logger             *slog.Logger
+	FurtherMetrics     []prometheus.Collector
 }
 
 // useStore opens the directory of config for the duration of use. A failure of the disk ends the context of use, and is returned.
@@ -90,7 +93,9 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 			Stamps:          stamps.pool, TLS: tlsConfig, Logger: config.Logger, Limits: computeLimits(len(sources)),
 		})
 		server.AddPageRoutes(api.OverviewSource{IsLinked: func(protocol.MemberID) bool { return false }, ReadWallClock: time.Now})
-		server.AddMetricsRoute(newRegistry(destination, sources))
+		registry := newRegistry(destination, sources)
+		registry.MustRegister(config.FurtherMetrics...)
+		server.AddMetricsRoute(registry)
 		config.Logger.Info("observer started", "network_id", config.Genesis.NetworkID, "address", listener.Addr().String(), "source_count", len(sources), "version", version.ReadBuild().Version)
 
 		var tasks sync.WaitGroup

@@ -156,8 +156,18 @@ testInBrowsers("the page of an honest cluster", async (context, page) => {
     await page.locator("#batch-note", { hasText: "stale" }).waitFor();
     await page.locator("#plot .late").first().waitFor();
     await waitForText(page, "#state-badge", /^Stalled for \d+ s$/);
+    await retryUntilSuccess(async () => {
+      await page.locator("#late-batches p", { hasText: "stalled" }).first().locator("button").dispatchEvent("click");
+      const explanation = await page.locator("#explanation").innerText();
+      assert.match(explanation, /not certified so far.*coordinator "[^]*lost: \d of 7 members/s);
+      for (const name of [...LONG_NAMES, "<img src=x>"]) assert.match(explanation, new RegExp(`had no link: .*"${name}"`));
+    });
+    assert.equal(await page.locator("#explanation img").count(), 0);
     await page.setViewportSize({ width: 390, height: 844 });
     assert.deepEqual(await listClippedTexts(page), []);
+    await page.fill("#explain input", "999999");
+    await page.press("#explain input", "Enter");
+    await waitForText(page, "#explanation", "This node serves no trace of batch 999999.");
     for (const name of [...LONG_NAMES, "<img src=x>"]) cluster.startMember(name);
     await page.locator("#node-state", { hasText: "Voting" }).waitFor();
     await waitForNewBatch(page);

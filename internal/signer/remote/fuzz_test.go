@@ -25,6 +25,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(encodeFrame(&response{method: methodReadPage, pageVersion: 1, pageContent: "content"}))
 	f.Add(encodeFrame(&request{method: methodReportReach}))
 	f.Add(encodeFrame(&request{method: methodCheckApplicant}))
+	f.Add(encodeFrame(&request{method: methodCheckCredentials}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		for _, message := range []codec.Value{new(request), new(response)} {
 			if reader := bytes.NewReader(frame); readFrame(reader, message) == nil {

@@ -66,6 +66,7 @@ const (
 	methodReportReach
 	methodReportQueryDuration
 	methodCheckApplicant
+	methodCheckCredentials
 )
 
 func (m method) isOrdered() bool { return m >= methodFollowChain && m < methodPublishPage }
@@ -137,7 +138,7 @@ func transcodeOptional[T any](c *codec.Codec, field **T, transcode func(*T, *cod
 func (r *request) Transcode(c *codec.Codec) {
 	c.Uint32(&r.id)
 	switch c.Uint8((*uint8)(&r.method)); r.method {
-	case methodListKeys, methodBeginLease:
+	case methodListKeys, methodBeginLease, methodCheckCredentials:
 	case methodHeartbeat:
 		c.Bool(&r.hasLinks)
 	case methodShowCertificate:
@@ -299,6 +300,7 @@ type response struct {
 	pageVersion     uint64
 	pageContent     string
 	hasOtherSession bool
+	credentialFault string
 }
 
 // Transcode implements [codec.Value].
@@ -314,6 +316,9 @@ func (r *response) Transcode(c *codec.Codec) {
 		c.Uint8((*uint8)(&r.role))
 		transcodeProgress(c, &r.progress)
 		c.Int64(&r.unixMillis)
+	case methodCheckCredentials:
+		c.Int64(&r.unixMillis)
+		c.String(&r.credentialFault, maxTextLength)
 	case methodReadPage:
 		c.Uint64(&r.pageVersion)
 		transcodePageContent(c, &r.pageContent)

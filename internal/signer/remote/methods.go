@@ -32,6 +32,8 @@ func (s *server) performImmediate(session *serverSession, call *request, result 
 		s.exchangeNodeState(session, call, result)
 	case methodListKeys:
 		result.keys = s.listKeys()
+	case methodCheckCredentials:
+		s.checkCredentials(result)
 	case methodCheckApplicant:
 		err = s.checkApplicant(call.identityKey, call.checksums)
 	case methodShowCertificate:

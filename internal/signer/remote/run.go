@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -55,6 +56,8 @@ type process struct {
 	stateFiles *statefile.Monitor
 	closers    []func() error
 	channel    config.ChannelReloader
+
+	credentialReads singleflight.Group
 
 	// keysMutex orders the reads of the key file, and guards onlineKeys and keys, which have the same order.
 	keysMutex  sync.Mutex
@@ -281,7 +284,7 @@ func (p *process) serveNodes(parent context.Context) error {
 	defer stop(nil)
 	s := &server{
 		logger: p.Logger, trust: p.trust, keyring: p.keyring, listKeys: p.listKeys, checkApplicant: p.checkApplicant, readWallClock: p.ReadWallClock, stopProcess: stop, guard: rules,
-		refusalWarnings: rate.Sometimes{Interval: warningInterval}, handshakeWarnings: rate.Sometimes{Interval: warningInterval},
+		checkCredentials: p.checkCredentials, refusalWarnings: rate.Sometimes{Interval: warningInterval}, handshakeWarnings: rate.Sometimes{Interval: warningInterval},
 		lease: lease{changedAt: time.Now(), progress: rules.GetProgress()}, sessions: make(map[*contender]*serverSession),
 	}
 	p.Logger.Info("signer started", "network_id", p.trust.GetLatestVerifier().NetworkID, "listen_address", listener.Addr(), "version", version.ReadBuild().Version)

@@ -37,12 +37,13 @@ const (
 
 // server serves a guard to the member's nodes.
 type server struct {
-	logger         *slog.Logger
-	trust          *protocol.TrustStore
-	keyring        *guard.Keyring
-	listKeys       func() []keyDescription
-	checkApplicant func(identityKey protocol.PublicKey, expected *protocol.KeyChecksums) error
-	readWallClock  func() time.Time
+	logger           *slog.Logger
+	trust            *protocol.TrustStore
+	keyring          *guard.Keyring
+	listKeys         func() []keyDescription
+	checkApplicant   func(identityKey protocol.PublicKey, expected *protocol.KeyChecksums) error
+	checkCredentials func(result *response)
+	readWallClock    func() time.Time
 	// stopProcess takes an error that only a restart can repair.
 	stopProcess context.CancelCauseFunc
 
@@ -160,7 +161,7 @@ func (s *server) serveCalls(session *serverSession) error {
 		if err := errors.Join(session.connection.SetDeadline(time.Now().Add(callTimeout)), readFrame(reader, call)); err != nil {
 			return err
 		}
-		if call.method == methodListKeys || call.method == methodCheckApplicant {
+		if call.method == methodListKeys || call.method == methodCheckApplicant || call.method == methodCheckCredentials {
 			keyCalls <- call
 			continue
 		}
