@@ -80,7 +80,7 @@ func TestReportWholeHistory(t *testing.T) {
 	require.NoError(t, report.WriteCSV(&output, newLister(t, report, bundle)))
 	rows, err := csv.NewReader(&output).ReadAll()
 	require.NoError(t, err)
-	require.Len(t, rows, 1+3+1+1+batchCount+1+len(report.Service.Outages)+len(report.Service.Members))
+	require.Len(t, rows, 1+3+1+1+batchCount+2+len(report.Service.Outages)+4*len(report.Service.Members))
 	assert.Equal(t, "slots_served", rows[1+3+1+1+batchCount][0])
 	assert.Equal(t, []string{"'=1+1", `Bank "Nord" <AG>`}, []string{rows[5][5], rows[6][5]})
 	assert.Equal(t, []string{"leaderless", "4", "4", "", "", "", "", "", "", "rounds 4 to 5 are leaderless", "", "", "signatures"}, rows[8])

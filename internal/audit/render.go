@@ -198,7 +198,7 @@ func formatDigest(digest *protocol.Hash) string {
 	return digest.String()
 }
 
-// WriteCSV writes one row for the instant and for each member change, conviction, accusation, unlinked handover, run of leaderless rounds and batch.
+// WriteCSV writes one row for the instant and for each member change, conviction, accusation, unlinked handover, run of leaderless rounds, batch and service figure.
 func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err error) {
 	writer := csv.NewWriter(output)
 	columns := []string{"record", "batch", "round", "time", "member", "name", "header_hash", "seal_status", "seal_digest", "detail", "seal_recorded_batch", "seal_recorded_time", "authenticated_by"}
@@ -250,12 +250,16 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 				b.HeaderHash.String(), string(b.SealStatus), formatDigest(b.SealDigest), "", sealBatch, b.SealTime)
 		})
 	}
-	_ = writeRow(report.getAuthenticator(report.LastBatch), report.Service.describeSlots(), "slots_served")
+	_ = writeRow(report.getAuthenticator(report.LastBatch), formatNumber(report.Service.ServedSlotCount), "slots_served")
+	_ = writeRow(report.getAuthenticator(report.LastBatch), formatNumber(report.Service.SlotCount), "slots_total")
 	for _, outage := range report.Service.Outages {
-		_ = writeRow(report.getAuthenticator(outage.NextBatch), outage.describeSlots(), "outage", formatNumber(outage.NextBatch), "", outage.From)
+		_ = writeRow(report.getAuthenticator(outage.NextBatch), formatNumber(outage.SlotCount), "outage", formatNumber(outage.NextBatch), "", outage.From)
 	}
 	for _, m := range report.Service.Members {
-		_ = writeRow(report.BatchesAuthenticatedBy, m.describeCounts(), "member_service", "", "", "", formatNumber(uint64(m.ID)), EscapeFormula(m.Name))
+		counts := []uint64{m.LedCount, m.SealedCount, m.VoidCount, m.CoordinatedCount}
+		for index, record := range []string{"member_led", "member_sealed", "member_void", "member_coordinated"} {
+			_ = writeRow(report.BatchesAuthenticatedBy, formatNumber(counts[index]), record, "", "", "", formatNumber(uint64(m.ID)), EscapeFormula(m.Name))
+		}
 	}
 	writer.Flush()
 	return cmp.Or(err, writer.Error())

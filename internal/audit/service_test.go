@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,5 +32,13 @@ func TestServiceCountsOutagesAndEachMembersBatches(t *testing.T) {
 		"2 led, 1 sealed, 0 void, 0 coordinated", "2 led, 0 sealed, 1 void, 0 coordinated", "0 led, 0 sealed, 0 void, 4 coordinated", "0 led, 0 sealed, 0 void, 0 coordinated",
 	} {
 		require.Equal(t, expected, actual.Members[index].describeCounts())
+	}
+
+	var table strings.Builder
+	require.NoError(t, (&Report{Service: actual}).WriteCSV(&table, nil))
+	for _, expected := range []string{
+		`slots_served,+4`, `slots_total,+7`, `outage,3,,[^,]+,+3`, `member_led,+1,[^,]+,+2`, `member_sealed,+0,[^,]+,+1`, `member_void,+1,[^,]+,+1`, `member_coordinated,+2,[^,]+,+4`,
+	} {
+		require.Regexp(t, "\n"+expected+",,,", table.String())
 	}
 }

@@ -120,8 +120,11 @@ func (flags *reportFlags) buildReport(command *cobra.Command, paths []string) (*
 			return nil, err
 		}
 		defer func() { _ = file.Close() }()
+		if information, err := file.Stat(); err == nil && !information.Mode().IsRegular() {
+			return nil, fmt.Errorf("%s is a directory or a pipe, expected a regular file of observations", path)
+		}
 		if err := collection.AddFile(file, from, to); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, fmt.Errorf("%s is truncated or is no file of observations; get it again, or omit it: %w", path, err)
 		}
 	}
 	if len(flags.nodeURLs) == 0 {

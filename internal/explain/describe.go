@@ -63,8 +63,11 @@ func (explanation *Explanation) ListLines() []Line {
 	if explanation.WaitMillis != nil {
 		wait = fmt.Sprintf("%d ms (late above %d ms)", *explanation.WaitMillis, ComputeLateThreshold(explanation.subject.Verifier.MemberSet.Parameters))
 	}
+	if explanation.Batch == 1 && explanation.IsCertified {
+		outcome = "the first batch, which waited for the members to start"
+	}
 	lines := []Line{{"batch", fmt.Sprintf("%d, due at %s: %s", explanation.Batch, document.FormatTime(explanation.DueUnixMillis), outcome)}, {"wait", wait}}
-	if late := explanation.LateStep; late != nil {
+	if late := explanation.LateStep; late != nil && explanation.Batch > 1 {
 		text := fmt.Sprintf("%s of round %d, %d ms", late.Step, late.Round, late.DurationMillis)
 		if explanation.IsLate {
 			text += ": " + stepDescriptions[late.Step]

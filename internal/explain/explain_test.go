@@ -56,6 +56,17 @@ func TestMinorityOfTracesChangesNoFinding(t *testing.T) {
 	}, actual.Missing)
 }
 
+func TestFirstBatchBlamesNoCoordinatorForTimeBeforeStart(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	first := network.BuildChain(1, func(header *protocol.Header) { header.TimeUnixMillis += 1e9 })[0]
+	subject, err := explain.NewSubject(network.Trust, nil, first)
+	require.NoError(t, err)
+	actual := subject.CombineTraces(buildTrace(1e9, steps{"proposal": 1e9, "delivery": 1e9}))
+	require.Zero(t, actual.MissedSlotCount)
+	require.Contains(t, actual.ListLines()[0].Text, "waited for the members to start")
+	require.NotContains(t, string(document.Encode(actual.ListLines())), "late step")
+}
+
 func FuzzParseTrace(f *testing.F) {
 	subject := newSubject(f)
 	f.Add(document.Encode(buildTrace(3000, steps{"anchor": -200, "skip_vote": 10})))

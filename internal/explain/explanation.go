@@ -68,7 +68,7 @@ type Explanation struct {
 	Batch         uint64 `json:"batch"`
 	DueUnixMillis int64  `json:"due_unix_ms"`
 	IsCertified   bool   `json:"certified"`
-	// MissedSlotCount and LeaderlessRoundCount are proved by the certificate, and 0 without one.
+	// MissedSlotCount and LeaderlessRoundCount are proved by the certificate, and 0 without one. No slot before batch 1 is missed.
 	MissedSlotCount      int64  `json:"missed_slot_count"`
 	LeaderlessRoundCount uint64 `json:"leaderless_round_count"`
 	// TraceCount is the number of traces that count. With 0, WaitMillis and LateStep are unknown.
@@ -128,7 +128,9 @@ func (subject *Subject) CombineTraces(traces ...*Trace) *Explanation {
 	}
 	if result.IsCertified {
 		header := &subject.Certificate.Header
-		result.MissedSlotCount = (verifier.ComputeSlotStart(header.TimeUnixMillis) - result.DueUnixMillis) / int64(parameters.PeriodMillis)
+		if result.Batch > 1 {
+			result.MissedSlotCount = (verifier.ComputeSlotStart(header.TimeUnixMillis) - result.DueUnixMillis) / int64(parameters.PeriodMillis)
+		}
 		result.LeaderlessRoundCount = header.Round - header.ParentRound - 1
 	}
 	combined := Trace{Rounds: result.Rounds, IsDelivered: result.IsCertified}

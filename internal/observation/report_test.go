@@ -3,8 +3,6 @@ package observation_test
 import (
 	"bytes"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observation"
@@ -22,9 +19,15 @@ import (
 
 // buildHour returns the records of the first observerCount members, stamped stampDelay after the hour with the given index.
 func buildHour(network *testnet.Network, hourIndex, observerCount int, stampDelay time.Duration, buildRow func(observer, member int) observation.Row) []*observation.Record {
+	records := signHour(network, hourIndex, observerCount, buildRow)
+	stampRecords(network, records, stampDelay)
+	return records
+}
+
+func signHour(network *testnet.Network, hourIndex, observerCount int, buildRow func(observer, member int) observation.Row) []*observation.Record {
 	verifier := network.Verifier
 	interval := observation.Interval{StartUnixMillis: verifier.StartTimeUnixMillis + int64(hourIndex)*3_600_000, DurationMillis: 3_600_000}
-	records, leafHashes := make([]*observation.Record, observerCount), make([]protocol.Hash, observerCount)
+	records := make([]*observation.Record, observerCount)
 	for observer := range records {
 		rows := make([]observation.Row, verifier.GetMemberCount())
 		for member := range rows {
@@ -37,7 +40,16 @@ func buildHour(network *testnet.Network, hourIndex, observerCount int, stampDela
 		hash := record.Observation.ComputeHash()
 		record.Signature = network.Keys[observer].SignIdentity(protocol.BuildUploadMessage(verifier.NetworkID, hash))
 		record.Receipt.Leaf = observation.BuildLeaf(hash, record.Signature)
-		records[observer], leafHashes[observer] = record, record.Receipt.Leaf.ComputeHash()
+		records[observer] = record
+	}
+	return records
+}
+
+// stampRecords gives records one header, whose time is stampDelay after the interval of the first.
+func stampRecords(network *testnet.Network, records []*observation.Record, stampDelay time.Duration) {
+	interval, leafHashes := records[0].Observation.Interval, make([]protocol.Hash, len(records))
+	for index, record := range records {
+		leafHashes[index] = record.Receipt.Leaf.ComputeHash()
 	}
 	tree := protocol.NewTree(leafHashes)
 	stampsTree := protocol.NewStampsTree([]protocol.Hash{tree.GetRoot()})
@@ -47,7 +59,6 @@ func buildHour(network *testnet.Network, hourIndex, observerCount int, stampDela
 	for index, record := range records {
 		record.Receipt.Paths, record.Receipt.Certificate = protocol.PathChain{tree.BuildPath(index), stampsTree.BuildPath(0)}, *certificate
 	}
-	return records
 }
 
 func encodeRecords(records []*observation.Record) (content []byte) {
@@ -146,32 +157,6 @@ func FuzzBuildReport(f *testing.F) {
 		require.NoError(t, err)
 		require.Zero(t, report.IntervalCount)
 	})
-}
-
-func BenchmarkMonthOf300Members(b *testing.B) {
-	network := testnet.New(300, 1, protocol.GetDefaultParameters())
-	file, err := os.Create(filepath.Join(b.TempDir(), "month.observations"))
-	require.NoError(b, err)
-	defer func() { require.NoError(b, file.Close()) }()
-	var writers errgroup.Group
-	writers.SetLimit(32)
-	for hourIndex := range 31 * 24 {
-		writers.Go(func() error {
-			_, err := file.Write(encodeRecords(buildHour(network, hourIndex, 300, 0, buildHonestRow)))
-			return err
-		})
-	}
-	require.NoError(b, writers.Wait())
-	for b.Loop() {
-		var collection observation.Collection
-		require.NoError(b, collection.AddFile(file, time.Time{}, maxTime))
-		report, err := collection.BuildReport(b.Context(), network.Trust)
-		require.NoError(b, err)
-		require.Equal(b, 31*24, report.Members[299].ObservationCount)
-	}
-	information, err := file.Stat()
-	require.NoError(b, err)
-	b.ReportMetric(float64(information.Size())/1e6, "MB")
 }
 
 func TestRecordsOfOnlyAnIntervalAreNotIndexed(t *testing.T) {

@@ -138,7 +138,7 @@ func (tracer *Tracer) ListLateBatches() []explain.Summary {
 	for _, batch := range slices.Backward(batches) {
 		if stalled != nil && stalled.Batch == batch {
 			summaries = append(summaries, s.summarizeTrace(stalled))
-		} else if trace := s.findTrace(batch); trace != nil {
+		} else if trace := s.findTrace(batch); trace != nil && batch > 1 {
 			summaries = append(summaries, s.summarizeTrace(trace))
 		}
 	}
