@@ -151,6 +151,9 @@ Every computed node is cached, so the work can stop anywhere. A checkpoint now h
 Only withholding the announcement is not enough: the member's own ticket would still be its lowest, so its anchor would cite it and elect it. The ticket therefore stays out of the election,
 and is cited only if no other is known. The setting is explicit. Inferring it from void batches would misjudge an application that has nothing to settle.
 
+In runs with packet loss such a member led 1 of 710 and 3 of 838 batches. `sim.MemberThatStandsOutLeadsOnlyBatchesWhoseAnnouncementsItMissed` drops the announcements of every second batch
+to one of four members. Of 75 batches it led 10 of those, and none of the others. That fits the runs, which recorded no messages.
+
 ## A crash found on the way
 
 The tests of the procedures start four processes at once, and about 1 start in 60 crashed on the loaded host. A peer's clock request arrived while the mesh was being created, before the node could send.

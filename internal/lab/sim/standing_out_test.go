@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+func TestMemberThatStandsOutLeadsOnlyBatchesWhoseAnnouncementsItMissed(t *testing.T) {
+	t.Parallel()
+	scenario := enableGateways(NewHealthyScenario(1, 4))
+	scenario.AbsentGatewayCount, scenario.FaultDuration = 1, 40*time.Second
+	s := New(scenario)
+	isLost := func(batch uint64) bool { return batch%2 == 0 }
+	s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
+		ticket, isTicket := message.Body.(*wire.Ticket)
+		return isTicket && !s.hasGateway(to) && isLost(ticket.Batch)
+	}})
+	_, err := s.Run()
+	require.NoError(t, err)
+	sealed, _ := listOutcomes(s, 1)
+	sealed, void := listOutcomes(s, sealed[0].Batch+5)
+	ledCounts := make(map[bool]int)
+	for _, header := range slices.Concat(sealed, void) {
+		if !s.hasGateway(header.Leader) {
+			ledCounts[isLost(header.Batch)]++
+		}
+	}
+	t.Logf("batchCount=%d ledCountsByLoss=%v", len(sealed)+len(void), ledCounts)
+	require.Positive(t, ledCounts[true])
+	require.Zero(t, ledCounts[false])
+}
