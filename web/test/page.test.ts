@@ -91,7 +91,7 @@ testInBrowsers("the page of an honest cluster", async (context, page) => {
     await requireHeldRows();
     assert.equal(await page.locator("#rounds a:focus").count(), 1);
     for (let count = await page.locator("#rounds a").count(); count > 1; count--) await page.keyboard.press("Tab");
-    assert.equal(await page.locator("footer a:focus").innerText(), "Status");
+    assert.equal(await page.locator("input:focus").getAttribute("aria-label"), "Batch to explain");
     await waitForNewBatch(page);
   });
 
