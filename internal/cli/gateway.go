@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/credentialcheck"
 	"laketon.example/laketon/internal/gateway"
+	"laketon.example/laketon/internal/priority"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -66,6 +67,9 @@ It needs the firm's node and a network with max_batch_mib above 0, and stops on 
 		gauges := credentialcheck.NewGauges()
 		options.Logger, options.FurtherMetrics = logger, gauges.ListMetrics()
 		go runGatewayCredentialChecks(command.Context(), configuration, gauges, logger)
+		if err := priority.LowerProcess(configuration.Priority); err != nil {
+			logger.Warn("gateway keeps its inherited priority, so it can delay a node on this host", "priority", configuration.Priority, "error", err)
+		}
 		return gateway.Run(command.Context(), options)
 	}
 	return command

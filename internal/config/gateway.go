@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"laketon.example/laketon/internal/priority"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -31,6 +32,8 @@ type GatewayConfig struct {
 	MaxUploadMbit      uint32 `toml:"max_upload_mbit"`
 	RetainedBatchCount uint64 `toml:"retained_batch_count"`
 	ReplayBatchCount   uint64 `toml:"replay_batch_count"`
+	// Priority is relative to that of a node on the same host.
+	Priority priority.Level `toml:"priority"`
 
 	// PeerListenAddress defaults to the port of PeerAddress on all interfaces.
 	PeerListenAddress  string `toml:"peer_listen_address,omitempty"`
@@ -58,7 +61,7 @@ const (
 func NewGatewayConfig() *GatewayConfig {
 	return &GatewayConfig{
 		GenesisFile: GenesisFileName, DataDirectory: "gateway-data", APIAddress: "127.0.0.1:7003", MaxUploadMbit: 1000,
-		RetainedBatchCount: 172_800, ReplayBatchCount: minGatewayReplayBatchCount,
+		RetainedBatchCount: 172_800, ReplayBatchCount: minGatewayReplayBatchCount, Priority: priority.Low,
 	}
 }
 
@@ -103,6 +106,7 @@ func (config *GatewayConfig) resolveKeys(directory string) (*GatewayConfig, stri
 		{"peer_listen_address", validateListenAddress(config.PeerListenAddress)},
 		{"retained_batch_count", config.checkRetention()},
 		{"replay_batch_count", config.checkReplay()},
+		{"priority", priority.ValidateLevel(config.Priority)},
 		{"api_tls_certificate_file", resolvePaired(&config.APICertificateFile, config.APIKeyFile)},
 		{"api_tls_key_file", resolvePaired(&config.APIKeyFile, config.APICertificateFile)},
 		{"api_address", cmp.Or(validateListenAddress(config.APIAddress), config.checkTokenTransport())},

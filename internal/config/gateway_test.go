@@ -28,6 +28,7 @@ func TestLoadGatewayAppliesDefaultsAndNamesInvalidKey(t *testing.T) {
 		minimal + "replay_batch_count=172801":    "to retained_batch_count=172800",
 		minimal + "bootstrap_addresses=['host']": "line 5: bootstrap_addresses",
 		minimal + "max_upload_mbit=-1":           "line 5",
+		minimal + "priority='high'":              "line 5: priority: value=\"high\", expected low, idle or normal",
 		minimal + "max_upload=1":                 "max_upload",
 	} {
 		_, err := loadContent(content)

@@ -3,16 +3,20 @@ package devnet
 import (
 	"context"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/priority"
 )
 
 const (
 	gatewayLogFileName = "gateway.log"
 	// bootstrapCount is the number of gateways from which the others learn all addresses.
 	bootstrapCount = 4
+	// With more than maxLowPriorityCountPerCore gateways at [priority.Low], a node would get under two thirds of a core.
+	maxLowPriorityCountPerCore = 4
 )
 
 // GetGatewayConfigFile returns the path of the configuration that [Manifest.CreateGatewayFiles] writes for member.
@@ -28,6 +32,9 @@ func (manifest *Manifest) CreateGatewayFiles(addresses []Addresses) error {
 		gateway.NodeURL, gateway.GenesisFile = member.APIURL, filepath.Join("..", config.GenesisFileName)
 		gateway.NodeTokenFile, gateway.TokenFile, gateway.MaxUploadMbit = config.TokenFileName, config.TokenFileName, 0
 		gateway.APIAddress, gateway.PeerAddress, gateway.PeerListenAddress = addresses[index].API, addresses[index].Peer, addresses[index].Peer
+		if len(manifest.Members) > maxLowPriorityCountPerCore*runtime.GOMAXPROCS(0) {
+			gateway.Priority = priority.Idle
+		}
 		for _, address := range addresses[:bootstrapCount] {
 			gateway.BootstrapAddresses = append(gateway.BootstrapAddresses, address.Peer)
 		}
