@@ -13,6 +13,11 @@ func (batch *Batch) GetMaxShardMessageSize() int {
 	return batch.Code.ComputeShardSize(batch.Parameters.GetMaxBatchBytes()) + erasure.MaxShardOverhead
 }
 
+// GetMaxBodySize bounds the encoding of an erasure.Body of batch.
+func (batch *Batch) GetMaxBodySize() int {
+	return batch.Code.DataCount * batch.GetMaxShardMessageSize()
+}
+
 // DecodeShard returns the shard in encoded if its descriptor is well-formed for batch, and assigns that shard to storer.
 func (batch *Batch) DecodeShard(encoded []byte, storer protocol.MemberID) (*erasure.DescribedShard, error) {
 	described := new(erasure.DescribedShard)

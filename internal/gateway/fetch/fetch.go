@@ -47,6 +47,7 @@ type Fetcher struct {
 	latencies    latencyTable
 	// medianShardLatency is the time.Duration in which the last batch got half of its shards.
 	medianShardLatency atomic.Int64
+	relayLatencies     relayLatencies
 
 	mutex      sync.Mutex
 	prefetches map[uint64]*prefetch
@@ -67,27 +68,39 @@ func (fetcher *Fetcher) StartPrefetch(batch *chain.Batch, descriptor *entry.Desc
 	if fetcher.prefetches[batch.Number] != nil {
 		return
 	}
-	maps.DeleteFunc(fetcher.prefetches, func(number uint64, _ *prefetch) bool { return number <= fetcher.Batches.GetAppliedBatch() })
+	maps.DeleteFunc(fetcher.prefetches, func(number uint64, held *prefetch) bool {
+		if fetcher.isRelayOfGroup(held) {
+			number += store.ShardRetention // Members of the group may lag.
+		}
+		return number <= fetcher.Batches.GetAppliedBatch()
+	})
 	started := &prefetch{batch: batch, descriptor: descriptor, done: make(chan struct{})}
 	fetcher.prefetches[batch.Number] = started
+	// A void batch is applied without its content.
+	ctx, cancel := context.WithCancel(fetcher.Lifetime)
+	fetcher.Goroutines.Go(func() {
+		defer cancel()
+		_ = fetcher.Batches.WaitForBatch(ctx, batch.Number)
+	})
 	fetcher.Goroutines.Go(func() {
 		defer close(started.done)
-		if body := fetcher.prefetchBody(batch, descriptor); body != nil {
+		defer cancel()
+		if body := fetcher.prefetchBody(ctx, batch, descriptor); body != nil {
 			started.content = stream.CheckContent(batch.Verifier, body)
 		}
 	})
 }
 
-func (fetcher *Fetcher) prefetchBody(batch *chain.Batch, descriptor *entry.Descriptor) (body *erasure.Body) {
+func (fetcher *Fetcher) prefetchBody(ctx context.Context, batch *chain.Batch, descriptor *entry.Descriptor) (body *erasure.Body) {
 	digest := descriptor.ComputeDigest()
-	if empty := (&erasure.Body{Descriptor: *descriptor}); batch.Code.VerifyBody(empty, digest) == nil {
+	if empty := (&erasure.Body{Descriptor: *descriptor}); descriptor.ContentSize == 0 && batch.Code.VerifyBody(empty, digest) == nil {
 		return empty
 	}
 	if relay := fetcher.findRelay(batch, descriptor.ContentSize, fetcher.Member); relay != fetcher.Member {
-		body = fetcher.fetchFromRelay(relay, batch, descriptor)
+		body = fetcher.fetchFromRelay(ctx, relay, batch, descriptor)
 	}
-	if body == nil && batch.Number > fetcher.Batches.GetAppliedBatch() {
-		body, _ = fetcher.fetchShards(fetcher.Lifetime, batch, digest, batch.GetRequestTimeout()) // FetchContent tries again if the batch is sealed.
+	if body == nil && ctx.Err() == nil {
+		body, _ = fetcher.fetchShards(ctx, batch, digest, batch.GetRequestTimeout()) // FetchContent tries again if the batch is sealed.
 	}
 	return body
 }
@@ -109,8 +122,12 @@ func (fetcher *Fetcher) FetchContent(ctx context.Context, batch *chain.Batch, di
 		func() (*erasure.Body, error) { return fetcher.fetchShards(ctx, batch, digest, timeout) },
 		func() (*erasure.Body, error) { return fetcher.fetchBody(ctx, batch, digest, timeout) },
 	}
-	if batch.Number+store.ShardRetention <= fetcher.Chain.GetLatestNumber() {
+	if latestNumber := fetcher.Chain.GetLatestNumber(); batch.Number+store.ShardRetention <= latestNumber {
 		slices.Reverse(sources)
+	} else if fetcher.usesRelays(batch) && batch.GetRecordingBatch() < latestNumber {
+		if body := fetcher.fetchFromFastest(ctx, batch, digest); body != nil {
+			return stream.CheckContent(batch.Verifier, body), nil
+		}
 	}
 	var failures error
 	for _, fetchBody := range sources {
@@ -148,8 +165,7 @@ func (fetcher *Fetcher) fetchShards(ctx context.Context, batch *chain.Batch, dig
 }
 
 func (fetcher *Fetcher) fetchBody(ctx context.Context, batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*erasure.Body, error) {
-	maxSize := batch.Code.DataCount * batch.GetMaxShardMessageSize()
-	return fetchFromAny(ctx, fetcher, peer.GetBatch, batch.Number, maxSize, timeout, func(body *erasure.Body) error { return batch.Code.VerifyBody(body, digest) })
+	return fetchFromAny(ctx, fetcher, peer.GetBatch, batch.Number, batch.GetMaxBodySize(), timeout, func(body *erasure.Body) error { return batch.Code.VerifyBody(body, digest) })
 }
 
 // FetchState is like FetchContent for the state in the descriptor of batch.
@@ -173,16 +189,21 @@ func fetchFromAny[Answer any, Pointer codec.Pointer[Answer]](
 	answers, err := query[Pointer]{
 		set: fetcher.Chain.Node.GetTrustStore().GetLatestVerifier().MemberSet, route: route, batch: batch, answerCount: 1,
 		maxAnswerSize: maxSize, hedgeDelay: timeout / batchHedgeDivisor, timeout: timeout,
-		verifyAnswer: func(_ protocol.MemberID, encoded []byte) (Pointer, error) {
-			answer := Pointer(new(Answer))
-			if err := codec.Decode(encoded, answer); err != nil {
-				return nil, err
-			}
-			return answer, verifyAnswer(answer)
-		},
+		verifyAnswer: newAnswerDecoder(verifyAnswer),
 	}.collectAnswers(ctx, fetcher)
 	if err != nil {
 		return nil, err
 	}
 	return answers[0], nil
+}
+
+// newAnswerDecoder returns the verifyAnswer of a query whose answers do not depend on their sender.
+func newAnswerDecoder[Answer any, Pointer codec.Pointer[Answer]](verifyAnswer func(Pointer) error) func(protocol.MemberID, []byte) (Pointer, error) {
+	return func(_ protocol.MemberID, encoded []byte) (Pointer, error) {
+		answer := Pointer(new(Answer))
+		if err := codec.Decode(encoded, answer); err != nil {
+			return nil, err
+		}
+		return answer, verifyAnswer(answer)
+	}
 }

@@ -62,6 +62,8 @@ type query[Answer any] struct {
 	batch         uint64
 	answerCount   int
 	maxAnswerSize int
+	// maxRequestCount, unless it is 0, limits the members that are asked.
+	maxRequestCount int
 	// verifyAnswer may run concurrently.
 	verifyAnswer func(sender protocol.MemberID, encoded []byte) (Answer, error)
 	// After each hedgeDelay, twice the missing number of further members are asked.
@@ -81,7 +83,8 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 	defer cancel()
 	startTime := time.Now()
 	unasked := fetcher.latencies.sortMembers(query.set, fetcher.Member)
-	replies := make(chan reply, len(unasked))
+	requestCount := min(len(unasked), cmp.Or(query.maxRequestCount, len(unasked)))
+	unasked, replies := unasked[:requestCount], make(chan reply, requestCount)
 	askMembers := func(count int) {
 		for ; count > 0 && len(unasked) > 0; count, unasked = count-1, unasked[1:] {
 			member := unasked[0]
@@ -103,7 +106,7 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 				if answers = append(answers, reply.answer); query.medianLatency != nil && len(answers) == (query.answerCount+1)/2 {
 					query.medianLatency.Store(int64(time.Since(startTime)))
 				}
-			} else if failures = append(failures, reply.err); len(query.set.Members)-len(failures) < query.answerCount {
+			} else if failures = append(failures, reply.err); requestCount-len(failures) < query.answerCount {
 				return nil, query.summarizeFailures(failures)
 			} else {
 				askMembers(1)

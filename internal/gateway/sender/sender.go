@@ -72,6 +72,10 @@ func (sender *sender) buildRun(batch *chain.Batch) *entry.Run {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
 	queued, maxRunSize := sender.Queue.GetSnapshot(), stream.ComputeMaxRunSize(batch.Parameters.GetMaxBatchBytes())
+	// A gateway that lags too far to sign for batch is probably not the only one. Smaller batches let them catch up.
+	if queued.AppliedBatch < batch.GetStateBatch() && sender.window.HasUndecidedRun(queued.AppliedBatch) {
+		return nil
+	}
 	firstSequence, entries := sender.window.SelectEntries(batch.Number, queued.AppliedBatch, queued.Cursor, queued.Pending, maxRunSize)
 	if len(entries) == 0 {
 		return nil

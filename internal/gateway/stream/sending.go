@@ -87,6 +87,11 @@ func (window *SendWindow) SelectEntries(batch, appliedBatch, cursor uint64, pend
 	return firstSequence, entries
 }
 
+// HasUndecidedRun reports whether a batch after appliedBatch may include a run.
+func (window *SendWindow) HasUndecidedRun(appliedBatch uint64) bool {
+	return slices.ContainsFunc(window.undecided, func(run sentRun) bool { return run.batch > appliedBatch && run.mayBeIncluded() })
+}
+
 func (window *SendWindow) decideRuns(appliedBatch, cursor uint64) {
 	for ; len(window.undecided) > 0 && window.undecided[0].batch <= appliedBatch; window.undecided = window.undecided[1:] {
 		run := window.undecided[0]
