@@ -262,6 +262,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	services.Goroutines.Go(func() { gateway.renewRecords(ctx) })
 	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
+	services.Goroutines.Go(func() { services.TrackCongestion(ctx) })
 	services.Goroutines.Go(func() { batchLeader.LeadBatches(ctx) })
 	services.Goroutines.Go(func() { sender.SendRuns(ctx, services) })
 	if runRole := config.Testing.RunExtraRole; runRole != nil {

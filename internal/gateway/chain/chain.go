@@ -166,16 +166,33 @@ func (chain *Chain) IsOpen(batch *Batch) bool {
 	return batch.Parameters.HasGateway() && chain.GetLatestNumber() < batch.GetRecordingBatch()
 }
 
-// WaitForOpenBatch is WaitForBatch for a peer's request, which can overtake the certificate. It refuses a batch that is not open.
-func (chain *Chain) WaitForOpenBatch(ctx context.Context, number uint64) (*Batch, error) {
+// CheckOpen returns nil if batch is open.
+func (chain *Chain) CheckOpen(batch *Batch) error {
+	if !chain.IsOpen(batch) {
+		return fmt.Errorf("batch=%d is not open at latestBatch=%d", batch.Number, chain.GetLatestNumber())
+	}
+	return nil
+}
+
+// WaitForRecentBatch is WaitForBatch for a peer's request, which can overtake the certificate. It never asks the node.
+func (chain *Chain) WaitForRecentBatch(ctx context.Context, number uint64) (*Batch, error) {
 	latest, err := chain.WaitForLatest(ctx, number)
 	if err != nil {
 		return nil, err
 	}
-	if batch := chain.watched[number%cachedBatchCount].Load(); batch != nil && batch.Number == number && chain.IsOpen(batch) {
+	if batch := chain.watched[number%cachedBatchCount].Load(); batch != nil && batch.Number == number {
 		return batch, nil
 	}
-	return nil, fmt.Errorf("batch=%d is not open at latestBatch=%d", number, latest.Number)
+	return nil, fmt.Errorf("batch=%d is not among the recent ones at latestBatch=%d", number, latest.Number)
+}
+
+// WaitForOpenBatch is WaitForRecentBatch, and refuses a batch that is not open.
+func (chain *Chain) WaitForOpenBatch(ctx context.Context, number uint64) (*Batch, error) {
+	batch, err := chain.WaitForRecentBatch(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return batch, chain.CheckOpen(batch)
 }
 
 // WaitForSeal returns the first batch whose header makes the given one final, and the sealed digest, which is nil for void.

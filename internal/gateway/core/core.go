@@ -24,6 +24,9 @@ import (
 )
 
 const (
+	// MaxLagBatchCount is the number of batches by which the stream may trail the node while the gateway takes entries.
+	MaxLagBatchCount = 40
+
 	minRetryDelay   = 50 * time.Millisecond
 	maxRetryDelay   = time.Second
 	warningInterval = 10 * time.Second
@@ -48,6 +51,8 @@ type Services struct {
 	Shards  *store.Shards
 	Metrics *Metrics
 	Logger  *slog.Logger
+
+	Congestion Congestion
 
 	// Lifetime ends when the gateway stops. It then waits for Goroutines before it closes the stores.
 	Lifetime   context.Context
@@ -77,6 +82,8 @@ func (services *Services) GetState() string {
 		return document.GatewayCatchingUp
 	case lastRunBatch != nil:
 		return document.GatewayLeaving
+	case services.Batches.GetAppliedBatch()+MaxLagBatchCount < services.Chain.GetLatestNumber():
+		return document.GatewayCatchingUp
 	}
 	return document.GatewayReady
 }

@@ -70,6 +70,9 @@ func (services *Services) RegisterGauges() {
 	addGauge("applied_batch", "Last batch in the stream.", services.Batches.GetAppliedBatch)
 	addGauge("pending_entries", "Acknowledged entries that are not final.", func() uint64 { return uint64(len(services.Queue.GetSnapshot().Pending)) })
 	addGauge("pending_bytes", "Encoded size of the pending entries.", func() uint64 { return uint64(services.Queue.GetSnapshot().PendingSize) })
+	addGauge("batch_limit_bytes", "Size up to which batches are expected to be sealed in time.", func() uint64 {
+		return uint64(min(services.Congestion.GetControl().GetSizeLimit(), services.Chain.GetLatest().Parameters.GetMaxBatchBytes()))
+	})
 	addGauge("peers", "Other members' gateways with a connection.", func() uint64 { return uint64(services.Peers.CountPeers()) })
 	addFlag := func(name, help string, isSet func() bool) {
 		addGauge(name, help, func() uint64 {

@@ -35,6 +35,9 @@ func (server *Server) postEntries(response http.ResponseWriter, request *http.Re
 		return err
 	} else if err := server.checkQueueDecided(); err != nil {
 		return err
+	} else if server.GetState() == document.GatewayCatchingUp {
+		return api.NewProblem(document.ProblemCatchingUp, "gateway has applied_batch=%d, expected at most %d before the node's batch=%d",
+			server.Batches.GetAppliedBatch(), core.MaxLagBatchCount, server.Chain.GetLatestNumber())
 	} else if !server.bodyMemory.TryAcquire(bodySize) {
 		return api.NewProblem(document.ProblemOverloaded, "concurrent request bodies exceed %d bytes", maxBodyMemory)
 	}

@@ -119,9 +119,10 @@ func (leader *Leader) leadBatch(collection *collection) error {
 	return cmp.Or(err, ctx.Err())
 }
 
-// computeCapacity returns the size of the content whose shards the uplink carries in time. The largest entry always fits.
+// computeCapacity returns the size of the content whose shards the uplink and the network carry in time. The largest entry always fits.
 func (leader *Leader) computeCapacity(batch *chain.Batch) int {
 	uploadSize := leader.UploadBytesPerSecond * batch.Parameters.ComputeSealSchedule().Upload.Seconds()
 	contentSize := uploadSize * float64(batch.Code.DataCount) / float64(batch.Code.ShardCount-1)
-	return max(entry.RunOverhead+entry.MaxSize, int(min(contentSize, float64(batch.Parameters.GetMaxBatchBytes()))))
+	maxSize := min(batch.Parameters.GetMaxBatchBytes(), leader.Congestion.GetControl().GetSizeLimit())
+	return max(entry.RunOverhead+entry.MaxSize, int(min(contentSize, float64(maxSize))))
 }

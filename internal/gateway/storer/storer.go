@@ -59,11 +59,15 @@ func RegisterHandlers(services *core.Services, fetcher *fetch.Fetcher) {
 }
 
 func (storer *storer) handleShard(ctx context.Context, request *peer.Request) ([]byte, error) {
-	batch, err := storer.Chain.WaitForOpenBatch(ctx, request.Batch)
+	batch, err := storer.Chain.WaitForRecentBatch(ctx, request.Batch)
 	if err != nil {
 		return nil, err
 	} else if request.Sender != batch.Header.Leader {
 		return nil, fmt.Errorf("sender=%d, expected %d, the leader of batch %d", request.Sender, batch.Header.Leader, batch.Number)
+	}
+	storer.recordDispersal(batch, request) // The outcome can precede the end of the shard.
+	if err := storer.Chain.CheckOpen(batch); err != nil {
+		return nil, err
 	}
 	signature, err := storer.storeShard(ctx, batch, request)
 	if err != nil {
@@ -72,12 +76,18 @@ func (storer *storer) handleShard(ctx context.Context, request *peer.Request) ([
 	return signature, err
 }
 
+func (storer *storer) recordDispersal(batch *chain.Batch, request *peer.Request) {
+	size := min(request.BodySize, batch.GetMaxShardMessageSize()) * batch.Code.DataCount
+	storer.Congestion.RecordDispersal(batch.Number, stream.Dispersal{Size: size, Delay: time.Since(batch.ReceivedAt)})
+}
+
 // storeShard returns the storage signature, which states that the shard is synced and that the descriptor has this gateway's synced state.
 func (storer *storer) storeShard(ctx context.Context, batch *chain.Batch, request *peer.Request) ([]byte, error) {
 	encoded, err := request.ReadBody(batch.GetMaxShardMessageSize())
 	if err != nil {
 		return nil, err
 	}
+	storer.recordDispersal(batch, request)
 	described, err := batch.DecodeShard(encoded, storer.Member)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,8 @@ const (
 	congestedRunCount = 6
 	// minCongestionLimit is in bytes.
 	minCongestionLimit = 2 << 10
+	// minRefusedSize is in bytes. The refusal of a smaller run probably has another cause than its size.
+	minRefusedSize = 32 << 10
 )
 
 // ComputeMaxRunSize returns the size limit of a run in a batch of at most maxBatchSize bytes.
@@ -61,6 +63,8 @@ type SendWindow struct {
 	undecided []sentRun
 	// overlapCount is the number of runs that must still succeed before runs stop overlapping.
 	overlapCount int
+	// disjointBatch is a batch whose run does not overlap, whatever overlapCount is.
+	disjointBatch uint64
 	// undeliveredCount is the number of accepted runs that were not delivered since the last one that was.
 	undeliveredCount int
 	// congestionLimit caps sizeLimit unless it is 0. Without it, a backlog that the links cannot carry would void every batch.
@@ -73,7 +77,7 @@ func (window *SendWindow) SelectEntries(batch, appliedBatch, cursor uint64, pend
 	window.congestionLimit = min(window.congestionLimit, maxRunSize)
 	window.sizeLimit = min(cmp.Or(window.sizeLimit, maxRunSize), cmp.Or(window.congestionLimit, maxRunSize), maxRunSize-entry.RunOverhead)
 	firstSequence = cursor
-	if window.overlapCount == 0 || countFitting(pending, window.sizeLimit) < len(pending) {
+	if window.overlapCount == 0 || batch == window.disjointBatch || countFitting(pending, window.sizeLimit) < len(pending) {
 		firstSequence = min(window.predictCursor(cursor), cursor+uint64(len(pending)))
 	}
 	entries = pending[firstSequence-cursor:]
@@ -86,6 +90,9 @@ func (window *SendWindow) SelectEntries(batch, appliedBatch, cursor uint64, pend
 	}
 	return firstSequence, entries
 }
+
+// SuspendOverlap keeps the run for batch from repeating the entries of undecided runs.
+func (window *SendWindow) SuspendOverlap(batch uint64) { window.disjointBatch = batch }
 
 // HasUndecidedRun reports whether a batch after appliedBatch may include a run.
 func (window *SendWindow) HasUndecidedRun(appliedBatch uint64) bool {
@@ -131,7 +138,9 @@ func (window *SendWindow) predictCursor(cursor uint64) uint64 {
 // RecordReply doubles the size limit if the run for batch was accepted, and halves it if that was refused.
 func (window *SendWindow) RecordReply(batch uint64, reply Reply) {
 	if index := slices.IndexFunc(window.undecided, func(run sentRun) bool { return run.batch == batch }); index >= 0 {
-		window.undecided[index].reply = reply
+		if window.undecided[index].reply = reply; reply == ReplyRefused {
+			window.sizeLimit = min(window.sizeLimit, max(window.undecided[index].size, minRefusedSize))
+		}
 	}
 	switch reply {
 	case ReplyAccepted:

@@ -1,0 +1,81 @@
+package stream
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+)
+
+const (
+	// minCongestedSize is in bytes. A smaller batch is late because of the distance or the number of members, not its size.
+	minCongestedSize = 128 << 10
+	// sealedSizeDecay applies to the largest sealed size with each batch.
+	sealedSizeDecay = 0.84
+	// voidSizeCount is the number of consecutive batches among which two void ones show congestion.
+	voidSizeCount = 3
+
+	minDecrease, maxDecrease = 0.25, 0.7
+	minIncrease, maxIncrease = 1.02, 2.0
+)
+
+// Dispersal is what a storer has observed of one batch.
+type Dispersal struct {
+	// Size is that of the content in bytes.
+	Size int
+	// Delay runs from the batch's certificate to the arrival of the storer's shard.
+	Delay time.Duration
+}
+
+// computeHeadroom returns the factor by which the dispersal could have taken longer.
+func (dispersal Dispersal) computeHeadroom(schedule protocol.SealSchedule) float64 {
+	available := max(schedule.Upload, schedule.MaxCollection+schedule.Upload-schedule.MinCollection)
+	return float64(available) / float64(max(time.Millisecond, dispersal.Delay-schedule.MinCollection))
+}
+
+// CongestionControl estimates the size of the largest batch that the network seals in time. A member leads too rarely to
+// measure that itself, so it learns from the batches of all leaders. The estimate affects only latency and throughput.
+//
+// Two void batches in close succession decrease it. A sealed batch increases it by its headroom, so it stays
+// near a real limit, and recovers at once from the void batches of faulty leaders. The zero value has no limit.
+type CongestionControl struct {
+	// sizeLimit is in bytes, or 0 for none.
+	sizeLimit int
+	// sealedSize is the decaying maximum of the sealed sizes.
+	sealedSize int
+	// voidSizes starts at the last batch, and has 0 for a sealed one.
+	voidSizes     [voidSizeCount - 1]int
+	lacksHeadroom bool
+}
+
+// RecordOutcome is called once for each final batch whose shard has begun to arrive.
+func (control *CongestionControl) RecordOutcome(parameters protocol.Parameters, dispersal Dispersal, isSealed bool) {
+	headroom, previousVoidSize := dispersal.computeHeadroom(parameters.ComputeSealSchedule()), slices.Max(control.voidSizes[:])
+	control.lacksHeadroom = dispersal.Size > minCongestedSize && headroom < maxIncrease
+	control.sealedSize = int(sealedSizeDecay * float64(control.sealedSize))
+	copy(control.voidSizes[1:], control.voidSizes[:])
+	if isSealed {
+		control.sealedSize, control.voidSizes[0] = max(control.sealedSize, dispersal.Size), 0
+		increased := max(minIncrease*float64(control.sizeLimit), min(headroom, maxIncrease)*float64(min(dispersal.Size, control.sizeLimit)))
+		if control.sizeLimit = int(increased); control.sizeLimit >= parameters.GetMaxBatchBytes() {
+			control.sizeLimit = 0
+		}
+		return
+	}
+	control.voidSizes[0] = dispersal.Size
+	if min(previousVoidSize, dispersal.Size) > minCongestedSize {
+		// A faulty leader chooses the size and the delay of its void batch, but cannot undo what others have sealed.
+		decreased := max(int(min(max(headroom, minDecrease), maxDecrease)*float64(dispersal.Size)), control.sealedSize)
+		control.sizeLimit = max(minCongestedSize, min(control.GetSizeLimit(), decreased))
+	}
+}
+
+// GetSizeLimit returns the estimate in bytes, which may exceed any batch.
+func (control *CongestionControl) GetSizeLimit() int { return cmp.Or(control.sizeLimit, math.MaxInt32) }
+
+// AllowsOverlap reports whether the network can probably carry each entry twice.
+func (control *CongestionControl) AllowsOverlap() bool {
+	return !control.lacksHeadroom && control.GetSizeLimit()/2 >= max(control.sealedSize, slices.Max(control.voidSizes[:]))
+}
