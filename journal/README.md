@@ -85,6 +85,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Availability certificates](availability-certificates.md)
 - [The gateway process](gateway-process.md)
 - [Exactly once with two gateways, a leaver, and lost data](gateway-exactly-once.md)
+- [The time to collect runs](gateway-collection.md)
+- [Traces of late batches](late-batch-traces.md)
+- [The service report](service-report.md)
 
 ## Measurements
 
@@ -104,6 +107,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Checking "never early", and comparing with an old release](companion-figures.md)
 - [The simulator's CPU model and packet caps](simulator-calibration.md)
 - [The early round on separate machines](early-round-on-machines.md)
+- [Long runs on separate machines](long-runs-on-machines.md)
 
 ## Code and tests
 
