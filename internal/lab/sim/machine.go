@@ -30,8 +30,8 @@ type Limits struct {
 type workload struct {
 	cpuTime, verificationTime                      time.Duration
 	sentCount, receivedCount, syncCount, wakeCount int
-	// receivedCounts, unless nil, counts the received frames by kind.
-	receivedCounts map[string]int
+	// receivedCounts and sentCounts, unless nil, count the frames by kind. sentCounts omits evidence.
+	receivedCounts, sentCounts map[string]int
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

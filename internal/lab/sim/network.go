@@ -185,6 +185,9 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, del
 			}
 		}
 	}
+	if p.workload.sentCounts != nil {
+		p.workload.sentCounts[getMessageKind(decoded)] += recipientCount
+	}
 	if s.network.onSend != nil {
 		s.network.onSend(p, decoded, len(frame), recipientCount)
 	}

@@ -204,10 +204,10 @@ func (meter *paceMeter) sampleWorkloads() {
 			for _, m := range s.listMembers((*member).isHonest) {
 				if slot > meter.firstSlot && len(m.processes) > 0 {
 					meter.report.addWorkload(getRole(m), &m.workload, 1)
-					meter.report.maxFrameCount = max(meter.report.maxFrameCount, m.workload.sentCount+m.workload.receivedCount)
+					meter.report.noteBusiest(getRole(m), m.workload)
 					meter.report.maxCPUTime = max(meter.report.maxCPUTime, m.workload.cpuTime)
 				}
-				m.workload = workload{receivedCounts: make(map[string]int)}
+				m.workload = newWorkload()
 			}
 		})
 	}

@@ -60,9 +60,10 @@ type paceReport struct {
 	latencies map[string]histogram
 	totals    map[string]int
 	// workloads holds, by role, the sum of totals[role] samples. The maxima are those of one sample.
-	workloads     map[string]*workload
-	maxFrameCount int
-	maxCPUTime    time.Duration
+	workloads   map[string]*workload
+	busiest     workload
+	busiestRole string
+	maxCPUTime  time.Duration
 }
 
 func newPaceReport() *paceReport {
@@ -85,7 +86,7 @@ func (report *paceReport) addLatency(name string, latency time.Duration) {
 
 func (report *paceReport) addWorkload(role string, added *workload, sampleCount int) {
 	if report.workloads[role] == nil {
-		report.workloads[role] = &workload{receivedCounts: make(map[string]int)}
+		report.workloads[role] = new(newWorkload())
 	}
 	total := report.workloads[role]
 	report.totals[role] += sampleCount
@@ -96,6 +97,19 @@ func (report *paceReport) addWorkload(role string, added *workload, sampleCount 
 	total.syncCount += added.syncCount
 	total.wakeCount += added.wakeCount
 	addCounts(total.receivedCounts, added.receivedCounts)
+	addCounts(total.sentCounts, added.sentCounts)
+}
+
+func newWorkload() workload {
+	return workload{receivedCounts: make(map[string]int), sentCounts: make(map[string]int)}
+}
+
+func (sample *workload) countFrames() int { return sample.sentCount + sample.receivedCount }
+
+func (report *paceReport) noteBusiest(role string, sample workload) {
+	if sample.countFrames() > report.busiest.countFrames() {
+		report.busiest, report.busiestRole = sample, role
+	}
 }
 
 func (report *paceReport) addReport(other *paceReport) {
@@ -118,7 +132,8 @@ func (report *paceReport) addReport(other *paceReport) {
 	report.byteCount += other.byteCount
 	report.maxGap, report.lateSlots = max(report.maxGap, other.maxGap), append(report.lateSlots, other.lateSlots...)
 	report.worstMemberWait = max(report.worstMemberWait, other.worstMemberWait)
-	report.maxFrameCount, report.maxCPUTime = max(report.maxFrameCount, other.maxFrameCount), max(report.maxCPUTime, other.maxCPUTime)
+	report.maxCPUTime = max(report.maxCPUTime, other.maxCPUTime)
+	report.noteBusiest(other.busiestRole, other.busiest)
 }
 
 func (report *paceReport) getServedShare() float64 {
@@ -146,20 +161,28 @@ func (report *paceReport) describeCompanions() string {
 	return text
 }
 
-func (report *paceReport) describeWorkloads() string {
+// describeKinds lists the most frequent kinds of frames in counts, which is the sum of sampleCount samples.
+func describeKinds(counts map[string]int, sampleCount int) (text string) {
 	const maxListedKindCount = 6
-	text := fmt.Sprintf("busiest node in a slot: frames=%d cpu=%s", report.maxFrameCount, report.maxCPUTime.Round(100*time.Microsecond))
+	kinds := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
+	for _, kind := range kinds[:min(len(kinds), maxListedKindCount)] {
+		text += fmt.Sprintf(" %s=%.1f", kind, float64(counts[kind])/float64(sampleCount))
+	}
+	return text
+}
+
+func describeWorkload(total *workload, sampleCount int) string {
+	computeMean := func(sum int) float64 { return float64(sum) / float64(sampleCount) }
+	return fmt.Sprintf("cpu=%.1fms jobs=%.1fms in=%.0f out=%.0f syncs=%.1f wakes=%.0f; in:%s; out:%s", computeMean(int(total.cpuTime))/1e6, computeMean(int(total.verificationTime))/1e6,
+		computeMean(total.receivedCount), computeMean(total.sentCount), computeMean(total.syncCount), computeMean(total.wakeCount),
+		describeKinds(total.receivedCounts, sampleCount), describeKinds(total.sentCounts, sampleCount))
+}
+
+func (report *paceReport) describeWorkloads() string {
+	text := fmt.Sprintf("busiest node in a slot: frames=%d cpu=%s\nbusiest, a %s: %s",
+		report.busiest.countFrames(), report.maxCPUTime.Round(100*time.Microsecond), report.busiestRole, describeWorkload(&report.busiest, 1))
 	for _, role := range slices.Sorted(maps.Keys(report.workloads)) {
-		total := report.workloads[role]
-		computeMean := func(sum int) float64 { return float64(sum) / float64(report.totals[role]) }
-		text += fmt.Sprintf("\n%s: cpu=%.1fms jobs=%.1fms in=%.0f out=%.0f syncs=%.1f wakes=%.0f; in:", role, computeMean(int(total.cpuTime))/1e6, computeMean(int(total.verificationTime))/1e6,
-			computeMean(total.receivedCount), computeMean(total.sentCount), computeMean(total.syncCount), computeMean(total.wakeCount))
-		kinds := slices.SortedFunc(maps.Keys(total.receivedCounts), func(a, b string) int {
-			return cmp.Or(cmp.Compare(total.receivedCounts[b], total.receivedCounts[a]), cmp.Compare(a, b))
-		})
-		for _, kind := range kinds[:min(len(kinds), maxListedKindCount)] {
-			text += fmt.Sprintf(" %s=%.1f", kind, computeMean(total.receivedCounts[kind]))
-		}
+		text += fmt.Sprintf("\n%s: %s", role, describeWorkload(report.workloads[role], report.totals[role]))
 	}
 	return text
 }
