@@ -33,13 +33,29 @@ type Cluster struct {
 	RemoteMemberCount int
 }
 
+const (
+	// minBarrierMemberCount is the size from which nodes open their files before any of them dials. See [hosttuning.StartBarrierVariable].
+	minBarrierMemberCount = 100
+	// firstInheritedDescriptor is that of exec.Cmd.ExtraFiles[0] in the child.
+	firstInheritedDescriptor = 3
+)
+
 // StartCluster runs the command of each member of manifest and records its process id there.
 func StartCluster(ctx context.Context, manifest *Manifest) (*Cluster, error) {
 	cluster := &Cluster{Manifest: manifest, Processes: make([]*Process, len(manifest.Members))}
+	var barrier []*os.File
+	if len(manifest.Members) >= minBarrierMemberCount {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			return nil, fmt.Errorf("create the start barrier: %w", err)
+		}
+		defer func() { _, _ = reader.Close(), writer.Close() }()
+		barrier = []*os.File{reader, writer}
+	}
 	for index := range manifest.Members {
 		err := ctx.Err()
 		if err == nil {
-			err = cluster.StartMember(index)
+			err = cluster.startMemberWithBarrier(index, barrier)
 		}
 		if err != nil {
 			cluster.Terminate()
@@ -51,9 +67,17 @@ func StartCluster(ctx context.Context, manifest *Manifest) (*Cluster, error) {
 
 // StartMember runs the command of the member at index, whose previous process must have exited.
 func (cluster *Cluster) StartMember(index int) error {
+	return cluster.startMemberWithBarrier(index, nil)
+}
+
+func (cluster *Cluster) startMemberWithBarrier(index int, barrier []*os.File) error {
 	member := &cluster.Manifest.Members[index]
 	environment := buildEnvironment(len(cluster.Processes)+cluster.OtherProcessCount, cluster.RemoteMemberCount, runtime.GOMAXPROCS(0))
-	process, err := startProcess(member.Command, environment, member.LogFile, environment != nil)
+	isSharingCores := environment != nil
+	if barrier != nil {
+		environment = append(environment, hosttuning.StartBarrierVariable+"="+strconv.Itoa(firstInheritedDescriptor))
+	}
+	process, err := startProcess(member.Command, environment, member.LogFile, isSharingCores, barrier)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", member.Name, err)
 	}

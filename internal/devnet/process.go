@@ -21,10 +21,10 @@ type Process struct {
 // StartProcess runs arguments with environment added to this process's own, and appends the output to logFile.
 // On Linux the kernel kills the child when this process ends, however it ends.
 func StartProcess(arguments, environment []string, logFile string) (*Process, error) {
-	return startProcess(arguments, environment, logFile, false)
+	return startProcess(arguments, environment, logFile, false, nil)
 }
 
-func startProcess(arguments, environment []string, logFile string, isSharingCores bool) (*Process, error) {
+func startProcess(arguments, environment []string, logFile string, isSharingCores bool, inheritedFiles []*os.File) (*Process, error) {
 	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -32,7 +32,7 @@ func startProcess(arguments, environment []string, logFile string, isSharingCore
 	defer func() { _ = log.Close() }()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), environment...)
-	command.Stdout, command.Stderr = log, log
+	command.Stdout, command.Stderr, command.ExtraFiles = log, log, inheritedFiles
 	command.SysProcAttr = buildProcessAttributes()
 	process := &Process{command: command, logFile: logFile, exited: make(chan struct{})}
 	started := make(chan error)

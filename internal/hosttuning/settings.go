@@ -6,11 +6,14 @@ import "errors"
 type Settings struct {
 	// CollectorProcs is the value of [CollectorProcsVariable], and RedialsPerSecond that of [RedialRateVariable].
 	CollectorProcs, RedialsPerSecond int
+	// StartBarrierDescriptor is the value of [StartBarrierVariable].
+	StartBarrierDescriptor int
 }
 
 // ReadSettings returns the settings in the environment variables.
 func ReadSettings() (Settings, error) {
 	collectorProcs, procsErr := readPositiveVariable(CollectorProcsVariable)
 	redialRate, rateErr := readPositiveVariable(RedialRateVariable)
-	return Settings{CollectorProcs: collectorProcs, RedialsPerSecond: redialRate}, errors.Join(procsErr, rateErr)
+	barrierDescriptor, barrierErr := readPositiveVariable(StartBarrierVariable)
+	return Settings{CollectorProcs: collectorProcs, RedialsPerSecond: redialRate, StartBarrierDescriptor: barrierDescriptor}, errors.Join(procsErr, rateErr, barrierErr)
 }

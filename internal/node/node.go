@@ -143,7 +143,8 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	return n.runSteps(
 		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore, n.trackSetNumber,
 		n.addFileChecks(ctx, n.connectSigner), n.addFileChecks(ctx, n.loadOrAwaitIdentity),
-		n.openSigner, n.openArchive, n.openOverflowLog, n.createFeed, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
+		n.openSigner, n.openArchive, n.openOverflowLog, n.createFeed, n.createEngine, n.createServices, n.restoreEngine,
+		func() error { return n.environment.Host.WaitAtStartBarrier(ctx) }, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)
 }
