@@ -44,6 +44,9 @@ const (
 	// unresponsive peers cannot delay the others for long.
 	maxConcurrentDials    = 16
 	maxDialPermitDuration = 250 * time.Millisecond
+	// Above pacedPeerCount peers, the permits shrink and their duration grows in proportion. Otherwise
+	// they would expire faster than the host completes handshakes, and those would time out in its run queue.
+	pacedPeerCount = 300
 	// pacedDialTimeout ends an attempt before its SYN is repeated, which would evade the pacing.
 	pacedDialTimeout = 950 * time.Millisecond
 	// localRefusalDelay follows a refusal on loopback. That process has stopped, and dials when it starts.
@@ -57,7 +60,8 @@ var (
 
 // dialPacer spreads the handshakes of many nodes that share a host. A nil dialPacer delays nothing.
 type dialPacer struct {
-	permits *semaphore.Weighted
+	permits        *semaphore.Weighted
+	permitDuration time.Duration
 	// queue lets one redial at a time wait for redials, which does not refund a reservation that others have followed.
 	queue    *semaphore.Weighted
 	redials  *rate.Limiter
@@ -69,8 +73,10 @@ func newDialPacer(config *Config) *dialPacer {
 	if config.RedialsPerSecond <= 0 {
 		return nil
 	}
+	peerCount := max(pacedPeerCount, len(config.Peers))
 	return &dialPacer{
-		semaphore.NewWeighted(maxConcurrentDials), semaphore.NewWeighted(1), rate.NewLimiter(rate.Limit(config.RedialsPerSecond), maxConcurrentDials),
+		semaphore.NewWeighted(int64(max(1, maxConcurrentDials*pacedPeerCount/peerCount))), maxDialPermitDuration * time.Duration(peerCount) / pacedPeerCount,
+		semaphore.NewWeighted(1), rate.NewLimiter(rate.Limit(config.RedialsPerSecond), maxConcurrentDials),
 		config.NeedsAllLinks, config.GetDialDelay,
 	}
 }
@@ -95,7 +101,7 @@ func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (tim
 	case pacer.permits.Acquire(ctx, 1) == nil:
 		pacer.waitOutDelays(ctx)
 		releaseOnce := sync.OnceFunc(func() { pacer.permits.Release(1) })
-		timer := time.AfterFunc(maxDialPermitDuration, releaseOnce)
+		timer := time.AfterFunc(pacer.permitDuration, releaseOnce)
 		release = func() {
 			timer.Stop()
 			releaseOnce()
