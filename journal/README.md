@@ -96,6 +96,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The cost of a pairing check](pairing-check.md)
 - [Wake-ups, system calls and bytes of a node](wake-ups.md)
 - [1,000 members, short periods, and what breaks at 10,000](scale.md)
+- [1,000 members on one host](thousand-on-one-host.md)
 - [1,000 members with 333 liars](scale-under-attack.md)
 - [Why fault scenarios failed at 300 members](one-host-faults.md)
 - [Keeping the pace under faults at 300 processes](service-under-faults.md)
