@@ -99,12 +99,13 @@ func (c *chainIndex) findSealOutcome(batch uint64) (deciding *certifiedHeader, d
 	return deciding, digest
 }
 
-// findPromptSeals returns the batches whose application submitted a digest within a period of the first certificate.
+// findPromptSeals returns the batches whose application submitted a digest within half a period of the first certificate.
+// A whole period would include the seals that the load generator delays, whose deadline a long lead brings forward.
 func (c *meter) findPromptSeals() map[uint64]bool {
 	isPrompt := make(map[uint64]bool)
 	for _, record := range c.Records {
 		if answer := record.Answer; answer != nil && answer.Kind == history.RequestPutSeal {
-			if header := c.byBatch[answer.Key]; header != nil && answer.Start.Sub(header.firstSeen) < c.getParameters(header.Header).GetPeriod() {
+			if header := c.byBatch[answer.Key]; header != nil && answer.Start.Sub(header.firstSeen) < c.getParameters(header.Header).GetPeriod()/2 {
 				isPrompt[answer.Key] = true
 			}
 		}
