@@ -107,23 +107,36 @@ func TestOldAnchorsCannotVoidSealInPostdatedFirstAttempt(t *testing.T) {
 	checkOmittedSeal(t, widened, 5)
 }
 
+func TestSealThatArrivesAfterOpeningFailsNoRetry(t *testing.T) {
+	m, header, seal := startRetry(t, parameters, 13)
+	m.runFor(time.Second)
+	m.deliverBody(2, seal)
+	_, isPrepared := m.auditHeader(header, 1000, 1000, 1000)
+	require.True(t, isPrepared)
+}
+
+// startRetry returns member 0 after its anchor for the round of header, which is at least minRound, and the seal that is due in header.
+func startRetry(t *testing.T, parameters protocol.Parameters, minRound uint64) (m *testMember, header protocol.Header, seal *wire.Seal) {
+	network := testnet.New(4, 1, parameters)
+	certificates := network.BuildChain(5, nil)
+	m, header = startWithLostLog(t, network).reportLinkPaths(), certificates[4].Header
+	m.deliverReplies(true, 1, 2, 3)
+	m.deliverChain(buildChain(certificates, 1, 4))
+	m.runFor(3 * time.Second)
+	for ; header.Round < minRound || m.engine.GetStatus().Coordinator == 0; header.Round++ {
+		skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: header.Round}
+		m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(skip, 1, 2, 3)})
+		m.runFor(0)
+	}
+	m.runFor(100 * time.Millisecond)
+	require.Equal(t, header.Round, m.anchor.Round)
+	return m, header, buildSeal(network, certificates[2])
+}
+
 // Member 0 holds a seal that a header omits. Only anchors from the header's own slot can show that a quorum lacked it.
 func checkOmittedSeal(t *testing.T, parameters protocol.Parameters, minRound uint64) {
 	for _, anchorAge := range []time.Duration{0, time.Second} {
-		network := testnet.New(4, 1, parameters)
-		m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(5, nil)
-		verifier, header := network.Verifier, certificates[4].Header
-		m.deliverReplies(true, 1, 2, 3)
-		m.deliverChain(buildChain(certificates, 1, 4))
-		m.runFor(3 * time.Second)
-		for ; header.Round < minRound || m.engine.GetStatus().Coordinator == 0; header.Round++ {
-			skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: verifier.MemberSetHash, Round: header.Round}
-			m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(skip, 1, 2, 3)})
-			m.runFor(0)
-		}
-		m.runFor(100 * time.Millisecond)
-		require.Equal(t, header.Round, m.anchor.Round)
-		seal := buildSeal(network, certificates[2])
+		m, header, seal := startRetry(t, parameters, minRound)
 		m.deliverBody(2, seal)
 		m.runFor(time.Second)
 

@@ -13,6 +13,10 @@ const (
 	phaseMargin = 50 * time.Millisecond
 	// headroomPercent is the phase timeout as a percentage of the measured latencies.
 	headroomPercent = 140
+	// maxMeasuredPeriodCount limits the share of each latency that faulty members cannot raise.
+	maxMeasuredPeriodCount = 4
+	// An estimate above minDecayingEstimate falls as soon as two samples in a row are under half of it.
+	minDecayingEstimate = 250 * time.Millisecond
 	// A faulty member chooses its round trip, so the longest one counts only up to maxUnconfirmedRoundTrip.
 	maxUnconfirmedRoundTrip = 3 * time.Second
 )
@@ -21,23 +25,28 @@ const (
 type LatencyWindow struct {
 	samples     [8]time.Duration
 	sampleCount int
-	// Estimate is the second largest sample, so that one outage does not change it.
+	// Estimate is the second largest sample, so that one outage does not change it. A long one decays
+	// early, because coordinators would postdate their headers by it after the slowness has ended.
 	Estimate time.Duration
 }
 
 // AddSample replaces the oldest sample with latency.
 func (window *LatencyWindow) AddSample(latency time.Duration) {
+	previous := window.samples[(window.sampleCount+len(window.samples)-1)%len(window.samples)]
 	window.samples[window.sampleCount%len(window.samples)] = latency
 	window.sampleCount++
 	sorted := window.samples
 	slices.Sort(sorted[:])
-	window.Estimate = sorted[len(sorted)-2]
+	window.Estimate = min(sorted[len(sorted)-2], max(minDecayingEstimate, 2*max(latency, previous)))
 }
 
 // Latencies holds the inputs of the phase timeout. The pacemaker writes them, and they outlast batches and member sets.
 type Latencies struct {
 	// Signing runs from the request for a vote until it is synced, and Quorum from its sending until its certificate.
 	Signing, Quorum LatencyWindow
+	// Skip holds the samples of Quorum that are from skip votes. It counts for the batches before SkipEndBatch.
+	Skip         LatencyWindow
+	SkipEndBatch uint64
 	// BackoffEndBatch is the first batch whose phase timeout may again be under half a period.
 	BackoffEndBatch uint64
 	// CongestionEndBatch is the first head at which the latest batch that outlasted its slot no longer counts.
@@ -90,13 +99,22 @@ func (m *Member) getEstimateLimit(attempt uint64) time.Duration {
 	return max(m.ScalePeriod(0.5), computeCoveredDelay(m.buildTimeRule(attempt)))
 }
 
+// GetSkipLatency returns what a quorum's skip votes have lately taken, or 0. The honest members are a quorum, so faulty ones cannot raise it.
+func (m *Member) GetSkipLatency() time.Duration {
+	if m.Head.Header.Batch+1 >= m.Latencies.SkipEndBatch {
+		return 0
+	}
+	return m.Latencies.Skip.Estimate
+}
+
 // GetMeasuredPhaseTimeout returns the phase timeout of attempt without the backoff.
 func (m *Member) GetMeasuredPhaseTimeout(attempt uint64) time.Duration {
-	signingLimit, quorumLimit := 2*m.getEstimateLimit(attempt), m.getEstimateLimit(attempt)
+	maxShare := m.ScalePeriod(maxMeasuredPeriodCount)
+	quorumLimit := max(m.getEstimateLimit(attempt), min(m.GetSkipLatency()*headroomPercent/100, maxShare))
 	if m.isBackingOff() {
 		quorumLimit = max(quorumLimit, m.ScalePeriod(1))
 	}
-	measured := min(m.Latencies.Signing.Estimate*headroomPercent/100, signingLimit) + min(m.Latencies.Quorum.Estimate*headroomPercent/100, quorumLimit)
+	measured := min(m.Latencies.Signing.Estimate*headroomPercent/100, maxShare) + min(m.Latencies.Quorum.Estimate*headroomPercent/100, quorumLimit)
 	return max(m.getUnloadedPhaseTimeout(), measured)
 }
 

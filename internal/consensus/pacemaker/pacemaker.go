@@ -6,6 +6,7 @@
 //  1. After a prepare certificate, wait for the commit certificate until four declared phase timeouts after the opening, but for
 //     U to 2.5*U from the commit vote's release, and 2.5*U after a repeat, plus the queueing delay.
 //     Ask the relays for the last U/4, and then accept a repeat. The other rules apply only after this wait.
+//     A member that has skipped the prepared round does not wait.
 //  2. Complain of a round that has no proposal after 2*U or no prepare certificate after 3*U, or when its coordinator's link is lost.
 //     Complain of the next round if the coordinator stays, and its first attempt took over 4*U or was dated into a later slot.
 //  3. Skip a round after 5*U.
@@ -110,7 +111,9 @@ func (p *Pacemaker) StartRound() {
 	switch ended := m.FindCertificate(m.Round - 1); {
 	case ended == nil:
 	case ended.Type == protocol.TypePrepare:
-		p.NoteRequested(protocol.TypeCommit, ended.Round)
+		if p.NoteRequested(protocol.TypeCommit, ended.Round); p.HasSkipped(ended.Round) {
+			p.prematureSkipBatch = m.Head.Header.Batch + 1
+		}
 	case ended.Type == protocol.TypeSkip:
 		// Every genesis skips rounds.
 		if p.noteCertificate(protocol.TypeSkip, ended.Round); p.failedRound == ended.Round && m.Head.Certificate != nil {
@@ -135,7 +138,7 @@ func (p *Pacemaker) StartRound() {
 
 // IsCommitWaitOver applies rule 1.
 func (p *Pacemaker) IsCommitWaitOver() bool {
-	if !p.isAwaitingCommit() || p.isOnlyCollectorLost() {
+	if !p.isAwaitingCommit() || p.HasSkipped(p.member.Round-1) || p.isOnlyCollectorLost() {
 		p.commitWaitEndsAt = min(p.commitWaitEndsAt, p.member.Now.Monotonic)
 	}
 	return p.member.HasReached(p.commitWaitEndsAt)
@@ -179,6 +182,9 @@ func (p *Pacemaker) getDeadline(observed Observation, phaseCount int) time.Durat
 	}
 	return start + time.Duration(phaseCount)*timeout
 }
+
+// HasSkipped reports whether round is the latest whose skip vote was due.
+func (p *Pacemaker) HasSkipped(round uint64) bool { return p.skip.round == round }
 
 // GetSkipCount returns how often the skip vote of this round has been due.
 func (p *Pacemaker) GetSkipCount() int { return p.skips.count }
@@ -233,7 +239,10 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		if isLate = isLate || isOverdue; p.skips.count > 0 || isExpired || observed.HasFailed || p.isCoordinatorRejected(start) {
 			if p.skips.count == 0 {
 				p.NoteRequested(protocol.TypeSkip, m.Round)
-				p.isSkipQuorumTimed = isExpired || p.complaint.Round == m.Round
+				p.isSkipQuorumTimed = isExpired
+			}
+			if !p.isSkipQuorumTimed && p.complaint.Round == m.Round {
+				p.isSkipQuorumTimed, p.skip.sentAt = true, max(p.skip.sentAt, m.Now.Monotonic)
 			}
 			if decision.SkipNumber = p.skips.takeTurn(m); coordinator.IsLinked() {
 				p.failedRound = m.Round

@@ -107,6 +107,21 @@ func (f *fixture) failAttempts(count uint64, skipLatency time.Duration) {
 	}
 }
 
+// failAttemptsWithSlowCommits ends count rounds quickly, and then adds the samples that faulty members can cause.
+func (f *fixture) failAttemptsWithSlowCommits(count uint64) {
+	f.failAttempts(count, time.Millisecond)
+	for range 2 {
+		f.member.Latencies.Quorum.AddSample(time.Second)
+	}
+}
+
+// skipPreparedRound lets the prepare certificate of the first round arrive after this member's skip vote.
+func (f *fixture) skipPreparedRound() {
+	f.acceptComplaint(1)
+	f.ApplyRules(f.observed)
+	f.applyCertificate(protocol.TypePrepare, 1)
+}
+
 // commitBatch certifies the next batch in the current round.
 func (f *fixture) commitBatch(signingLatency, quorumLatency time.Duration) {
 	vote := f.member.BuildStatement(protocol.TypePrepare, protocol.Hash{})
@@ -153,10 +168,21 @@ func TestRulesFireAtTheirDeadlines(t *testing.T) {
 			f.failAttempts(1, time.Second)
 			f.observed.HasAnchoredEarly = true
 		}, timeline{2*phase - credit, 2*phase - credit, 5*phase - credit}},
-		"one slow sample":                {func(f *fixture) { f.failAttempts(1, time.Second) }, silent},
-		"two slow samples":               {func(f *fixture) { f.failAttempts(2, 100*step) }, buildSilent(140 * step)},
-		"limit of a fourth attempt":      {func(f *fixture) { f.failAttempts(3, time.Second) }, buildSilent(250 * step)},
-		"limit of a sixth attempt":       {func(f *fixture) { f.failAttempts(5, time.Second) }, buildSilent(350 * step)},
+		"one slow sample":           {func(f *fixture) { f.failAttempts(1, time.Second) }, silent},
+		"two slow samples":          {func(f *fixture) { f.failAttempts(2, 100*step) }, buildSilent(140 * step)},
+		"limit of a fourth attempt": {func(f *fixture) { f.failAttemptsWithSlowCommits(3) }, buildSilent(250 * step)},
+		"limit of a sixth attempt":  {func(f *fixture) { f.failAttemptsWithSlowCommits(5) }, buildSilent(350 * step)},
+		"slow skips lift the limit": {func(f *fixture) { f.failAttempts(3, time.Second) }, buildSilent(1400 * step)},
+		"limit of slow skips":       {func(f *fixture) { f.failAttempts(3, time.Minute) }, buildSilent(2000 * step)},
+		"long estimate decays": {func(f *fixture) {
+			f.failAttempts(4, time.Second)
+			f.failAttempts(2, 150*step)
+		}, buildSilent(420 * step)},
+		"slow skip after a premature one": {func(f *fixture) {
+			f.skipPreparedRound()
+			f.failAttempts(1, time.Second)
+		}, timeline{2800*step - credit, 2800*step - credit, 7000*step - credit}},
+		"1: not after a skip vote":       {(*fixture).skipPreparedRound, timeline{0, 2 * phase, 5 * phase}},
 		"unestimated fifth attempt":      {func(f *fixture) { f.failAttempts(4, step) }, buildSilent(250 * step)},
 		"quick skips of a stall":         {func(f *fixture) { f.failAttempts(7, step) }, silent},
 		"4: complaint certificate":       {func(f *fixture) { f.acceptComplaint(1) }, rejected},
@@ -179,7 +205,7 @@ func TestRulesFireAtTheirDeadlines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			test.setUp(f)
-			require.Equal(t, test.expected, f.runFor(2*time.Second))
+			require.Equal(t, test.expected, f.runFor(11*time.Second))
 		})
 	}
 }
@@ -216,7 +242,7 @@ func TestCommitVotesSetPhaseTimeout(t *testing.T) {
 	}{
 		"slow quorum":                         {false, 0, latency, latency * 14 / 10},
 		"slow quorum and signer":              {false, latency, latency, latency * 28 / 10},
-		"limits":                              {false, time.Minute, time.Minute, 750 * time.Millisecond},
+		"limits":                              {false, time.Minute, time.Minute, 2250 * time.Millisecond},
 		"slow signer on a local network":      {true, latency, 0, latency * 14 / 10},
 		"slow coordinator on a local network": {true, 0, latency, phase},
 	} {
@@ -227,6 +253,19 @@ func TestCommitVotesSetPhaseTimeout(t *testing.T) {
 		}
 		require.Equal(t, test.expected, f.member.GetPhaseTimeout(1), name)
 	}
+}
+
+func TestSkipVoteAfterRefusalIsTimedFromComplaintCertificate(t *testing.T) {
+	const latency = 100 * time.Millisecond
+	f := newFixture()
+	f.observed.HasFailed = true
+	for range 2 {
+		f.ApplyRules(f.observed)
+		f.NoteSent(new(f.member.BuildStatement(protocol.TypeSkip, protocol.Hash{})))
+		f.runFor(time.Second)
+		f.failAttempts(1, latency)
+	}
+	require.Equal(t, latency, f.member.GetSkipLatency())
 }
 
 func TestFourFailedRoundsStartBackoff(t *testing.T) {

@@ -15,6 +15,9 @@ const (
 	backoffBatchCount       = 1024
 )
 
+// skipSampleBatchCount is for how many batches the samples of skip votes count after the latest.
+const skipSampleBatchCount = 64
+
 // voteTimes holds when this member's vote of round was requested and sent. sentAt is [local.Never] until then.
 type voteTimes struct {
 	round               uint64
@@ -31,6 +34,8 @@ type sampler struct {
 	// isSkipQuorumTimed is set only by a complaint certificate or a timeout. A coordinator chooses when and where the other causes of skip occur.
 	skip              voteTimes
 	isSkipQuorumTimed bool
+	// prematureSkipBatch is the latest batch with a round that this member skipped before its prepare certificate arrived.
+	prematureSkipBatch uint64
 	// failedBatches holds the batch of each of the latest failed rounds.
 	failedBatches []uint64
 }
@@ -71,12 +76,28 @@ func (s *sampler) noteCertificate(voteType protocol.StatementType, round uint64)
 	if entry.round != round || voteType == protocol.TypeSkip && !s.isSkipQuorumTimed {
 		return
 	}
-	latency := max(0, m.Now.Monotonic-entry.sentAt)
-	if voteType == protocol.TypeCommit && m.IsLocalNetwork {
+	switch latency := max(0, m.Now.Monotonic-entry.sentAt); {
+	case voteType == protocol.TypeSkip:
+		// One slow sample may be an outage, but not after a late prepare certificate has shown that the timeout is too short.
+		if s.addSkipSample(latency); s.prematureSkipBatch == m.Head.Header.Batch+1 {
+			s.addSkipSample(latency)
+		}
+	case m.IsLocalNetwork:
 		// Only the coordinator collects commit votes there, so it must not raise the estimate.
-		latency = min(latency, m.Latencies.Quorum.Estimate)
+		m.Latencies.Quorum.AddSample(min(latency, max(m.Latencies.Quorum.Estimate, m.GetSkipLatency())))
+	default:
+		m.Latencies.Quorum.AddSample(latency)
 	}
-	m.Latencies.Quorum.AddSample(latency)
+}
+
+func (s *sampler) addSkipSample(latency time.Duration) {
+	latencies, batch := &s.member.Latencies, s.member.Head.Header.Batch+1
+	if batch >= latencies.SkipEndBatch {
+		latencies.Skip = local.LatencyWindow{}
+	}
+	latencies.SkipEndBatch = batch + skipSampleBatchCount
+	latencies.Skip.AddSample(latency)
+	latencies.Quorum.AddSample(latency)
 }
 
 // discardPending keeps an outage out of the samples.

@@ -4,6 +4,7 @@ package payload
 
 import (
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
@@ -77,7 +78,7 @@ func New(member *local.Member, sender *delivery.Sender, source StampSource) *Pay
 	p := &Payload{
 		member: member, sender: sender,
 		Tickets:     Tickets{member: member, sender: sender, elections: make(map[uint64]*election)},
-		Seals:       Seals{member: member, sender: sender, verified: make(map[uint64][]protocol.SealClaim), available: make(map[sealKey]*protocol.Availability)},
+		Seals:       Seals{member: member, sender: sender, verified: make(map[uint64][]protocol.SealClaim), heldSince: make(map[uint64]time.Duration), available: make(map[sealKey]*protocol.Availability)},
 		Stamps:      Stamps{member: member, sender: sender, source: source},
 		Convictions: Convictions{member: member, proofs: make(map[protocol.MemberID]*heldProof)},
 		Successors:  Successors{member: member},
@@ -205,8 +206,12 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 	lacksPath := p.Stamps.next.isCarrying && !slices.ContainsFunc(p.Stamps.next.paths, isOwnPath)
 	m, slotStart := p.member, p.member.Verifier.ComputeSlotStart(header.TimeUnixMillis)
 	isLate := m.GetAttempt() > 1 || slotStart > m.Verifier.ComputeNextSlotStart(m.Head.Header)
-	if isLate && review.Anchor.TimeUnixMillis < p.computeOpeningTime(header) {
-		*required = p.GetInputs()
+	if openingTime := p.computeOpeningTime(header); isLate && review.Anchor.TimeUnixMillis < openingTime {
+		// The anchor does not show what this member held at the opening. A seal that arrived after the opening is late for this header.
+		held := p.GetInputs()
+		if required.Ticket = held.Ticket; p.Seals.heldSince[p.Seals.getDueBatch()] <= m.ConvertToMonotonic(openingTime) {
+			required.Seal = held.Seal
+		}
 	}
 	// A faulty leader can sign ever lower seals, so any of them will do.
 	isHidden := required.Ticket.IsLower(review.Winner) || required.Seal != nil && header.SealDigest == nil

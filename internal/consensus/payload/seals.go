@@ -3,6 +3,7 @@ package payload
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
@@ -21,6 +22,8 @@ type Seals struct {
 	sender *delivery.Sender
 	// verified holds, by batch, seals of distinct digests, the lowest first.
 	verified map[uint64][]protocol.SealClaim
+	// heldSince holds, for each batch in verified, the monotonic time of its first seal.
+	heldSince map[uint64]time.Duration
 	// available holds the verified availability certificates of recent batches, among them that of each seal in verified that needs one.
 	available map[sealKey]*protocol.Availability
 	// GatewayBatch is the latest batch for which this member has signed a statement of its gateway, or 0.
@@ -107,7 +110,9 @@ func (s *Seals) addSeal(sender *local.Peer, batch uint64, claim protocol.SealCla
 		if held = append(held, claim); claim.Digest.IsLower(held[0].Digest) {
 			slices.Reverse(held)
 		}
-		s.verified[batch] = held
+		if s.verified[batch] = held; len(held) == 1 {
+			s.heldSince[batch] = m.Now.Monotonic
+		}
 		m.Actions.Statements = append(m.Actions.Statements, signed)
 		m.Actions.Seals = append(m.Actions.Seals, local.VerifiedSeal{Header: sealed.Header, Claim: claim, Availability: s.FindAvailability(batch, claim.Digest)})
 		s.offerToJoiners(sealed)
@@ -199,6 +204,7 @@ func (s *Seals) keepEarly(sender *local.Peer, seal *wire.Seal) {
 func (s *Seals) StartBatch() {
 	head := s.member.Head
 	maps.DeleteFunc(s.verified, func(batch uint64, _ []protocol.SealClaim) bool { return batch+protocol.MaxSealLag <= head.Header.Batch })
+	maps.DeleteFunc(s.heldSince, func(batch uint64, _ time.Duration) bool { return s.verified[batch] == nil })
 	maps.DeleteFunc(s.available, func(key sealKey, _ *protocol.Availability) bool {
 		return key.batch+protocol.MaxSealLag <= head.Header.Batch
 	})

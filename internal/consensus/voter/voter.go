@@ -172,8 +172,9 @@ func (v *Voter) requestProposal(recipients ...*local.Peer) {
 }
 
 // RequestCommit asks for the commit vote as the member leaves a round on its prepare certificate.
+// After a skip vote that is still queued, the signer would spend a write on it, although the other members have skipped too.
 func (v *Voter) RequestCommit(prepared *safety.AcceptedCertificate) {
-	if m := v.member; prepared.Round > m.BaseRound && !m.IsAwaitingSet {
+	if m := v.member; prepared.Round > m.BaseRound && !m.IsAwaitingSet && !v.pacemaker.HasSkipped(prepared.Round) {
 		if request := safety.BuildCommitRequest(prepared); v.recovery.MaySignAt(request.Position) && m.HasKeys {
 			m.RequestSignature(request)
 		}

@@ -52,7 +52,7 @@ func (s *Simulation) hasDatagrams(id protocol.MemberID) bool {
 // drawSyncDelay returns the duration of one sync of the member's disk.
 func (m *member) drawSyncDelay() time.Duration {
 	s := m.simulation
-	delay := s.drawDuration(s.scenario.MaxSyncDelay)
+	delay := max(m.minSyncDelay, s.drawDuration(s.scenario.MaxSyncDelay))
 	if s.hasImpairment(m.id, sites.SlowSyncs) {
 		delay = max(delay, sites.SlowSyncDelay)
 	}

@@ -28,6 +28,8 @@ type member struct {
 	// processes holds the running processes: two while the key runs twice.
 	processes []*process
 	workload  workload
+	// minSyncDelay is the least duration of a sync of this member's disk.
+	minSyncDelay time.Duration
 	// packetQueueEnd is when the machine has passed the packets that wait at its cap.
 	packetQueueEnd time.Duration
 

@@ -185,7 +185,7 @@ func (o *oracle) checkRestoredVotes(p *process) {
 // checkStatement is called when a signer has returned statement to its engine.
 func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	past, round := &o.histories[p.id], o.getRound(statement)
-	if p.observed.signing.endInterval(statement, o.simulation.now); statement.Type == protocol.TypeSeal {
+	if p.observed.signing.endInterval(statement, o.simulation.now, 1); statement.Type == protocol.TypeSeal {
 		o.seals[statement] = true
 	}
 	// Up to its horizon, a member with an old log repeats logged votes, skips and abstains. checkConsistency covers those.

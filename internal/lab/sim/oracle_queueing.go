@@ -31,10 +31,11 @@ func (timer *voteTimer) startInterval(vote protocol.Statement, now time.Duration
 	}
 }
 
-func (timer *voteTimer) endInterval(vote protocol.Statement, now time.Duration) {
+// endInterval records sampleCount samples, if the interval of vote has started.
+func (timer *voteTimer) endInterval(vote protocol.Statement, now time.Duration, sampleCount int) {
 	if startedAt, isStarted := timer.startTimes[vote]; isStarted {
 		delete(timer.startTimes, vote)
-		timer.latencies = append(timer.latencies[max(0, len(timer.latencies)+1-retainedLatencyCount):], now-startedAt)
+		timer.latencies = append(timer.latencies[max(0, len(timer.latencies)+sampleCount-retainedLatencyCount):], slices.Repeat([]time.Duration{now - startedAt}, sampleCount)...)
 	}
 }
 
@@ -59,11 +60,12 @@ func (observed *observations) timeVotes(actions *consensus.Actions, now time.Dur
 	}
 	for _, certificate := range actions.Certificates {
 		if certificate.Type == protocol.TypeSkip {
-			observed.quorum.endInterval(certificate.Statement, now)
+			// A member may count the skip vote of a retry twice.
+			observed.quorum.endInterval(certificate.Statement, now, 2)
 		}
 	}
 	for _, commit := range actions.Commits {
-		observed.quorum.endInterval(commit.Certificate.BuildCommit().Statement, now)
+		observed.quorum.endInterval(commit.Certificate.BuildCommit().Statement, now, 1)
 	}
 }
 

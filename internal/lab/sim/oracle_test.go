@@ -80,7 +80,7 @@ var plantedViolations = []struct {
 	}},
 	{"signers_never_answer", PropertyProgress, func(_ *testing.T, s *Simulation) {
 		for _, m := range s.members {
-			m.processes[0].signQueue = append(m.processes[0].signQueue, func() {})
+			m.processes[0].signQueue = append(m.processes[0].signQueue, logWrite{perform: func() {}})
 		}
 		s.monitorStalls(stallMonitor{})
 		s.runFor(time.Minute)

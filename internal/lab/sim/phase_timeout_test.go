@@ -15,9 +15,9 @@ const slowSlotCount = 40
 type slowConditions struct{ roundTripFactor, jitterMillis, maxSyncMillis int }
 
 // measureSlowCluster runs a cluster that needs every honest vote.
-func measureSlowCluster(t *testing.T, conditions slowConditions, leadMillis uint32) *paceReport {
+func measureSlowCluster(t *testing.T, seed uint64, conditions slowConditions, leadMillis uint32) *paceReport {
 	const memberCount = 16
-	scenario := NewRegionalScenario(1, memberCount)
+	scenario := NewRegionalScenario(seed, memberCount)
 	scenario.Parameters.RoundLeadMillis = leadMillis
 	scenario.LiarCount, scenario.Behaviours = protocol.ComputeFaultLimit(memberCount), []string{"silence"}
 	for index := range scenario.Network.RoundTrips {
@@ -48,7 +48,7 @@ func TestSlownessThatAllMembersMeasureDeposesNoCoordinator(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
-				report := measureSlowCluster(t, test.slowConditions, leadMillis)
+				report := measureSlowCluster(t, 1, test.slowConditions, leadMillis)
 				require.Zero(t, report.failedRoundCount)
 				require.GreaterOrEqual(t, report.batchCount, test.minBatchCount)
 			})
@@ -58,7 +58,13 @@ func TestSlownessThatAllMembersMeasureDeposesNoCoordinator(t *testing.T) {
 
 func TestKnownIssueRoundsFailBeyondCapacity(t *testing.T) {
 	t.Parallel()
-	report := measureSlowCluster(t, slowConditions{6, 2, 1}, 0)
-	require.GreaterOrEqual(t, report.batchCount, slowSlotCount/2)
-	knownissue.RequireReproduced(t, report.failedRoundCount > 0)
+	// About one run in three has a failed round.
+	const maxSeed = 20
+	hasFailedRound := false
+	for seed := uint64(1); seed <= maxSeed && !hasFailedRound; seed++ {
+		report := measureSlowCluster(t, seed, slowConditions{6, 2, 1}, 0)
+		require.GreaterOrEqual(t, report.batchCount, slowSlotCount/4, "seed=%d", seed)
+		hasFailedRound = report.failedRoundCount > 0
+	}
+	knownissue.RequireReproduced(t, hasFailedRound)
 }

@@ -26,6 +26,13 @@ type input struct {
 	*transmission
 }
 
+// logWrite is a queued write of the vote log.
+type logWrite struct {
+	perform func()
+	// vote is nil unless the write is that of a vote.
+	vote *protocol.Statement
+}
+
 // process does for one engine and signer what the node does.
 type process struct {
 	*member
@@ -66,7 +73,7 @@ type process struct {
 	streamQueueEnds []time.Duration
 
 	// signQueue[0] is being written.
-	signQueue []func()
+	signQueue []logWrite
 	// nonceBatch is being written.
 	nonceBatch *restart.Batch
 	// linkStates and roundTrips hold, by member id, what the engine was given.
@@ -120,7 +127,7 @@ func (p *process) killProcess(isPowerLoss bool) {
 		for _, file := range p.storage.logs {
 			file.FailAfter(s.random.IntN(3))
 		}
-		p.signQueue[0]()
+		p.signQueue[0].perform()
 	}
 	for _, file := range p.storage.logs {
 		if file.FailAfter(-1); isPowerLoss {
@@ -244,16 +251,14 @@ func (p *process) advanceEngine() {
 	p.evidence.handleActions(actions)
 	p.confirmProofs(actions.Proofs)
 	if horizon := actions.Horizon; horizon != nil {
-		p.queueLogWrite(func() { p.handleLogError(p.signer.RecordHorizon(*horizon)) })
+		p.queueLogWrite(logWrite{perform: func() { p.handleLogError(p.signer.RecordHorizon(*horizon)) }})
 	}
 	if actions.NonceBatch != nil {
 		p.nonceBatch = actions.NonceBatch
 		p.chargeSyncs(1)
 		p.runAfter(p.drawSyncDelay(), p.recordNonces)
 	}
-	for _, request := range actions.SignRequests {
-		p.queueLogWrite(func() { p.signRequest(request) })
-	}
+	p.queueSignRequests(actions.SignRequests)
 	for _, request := range actions.UnloggedRequests {
 		result, err := p.signer.SignUnlogged(request)
 		requireSuccess(err)
@@ -289,7 +294,24 @@ func (p *process) recordNonces() {
 	p.postEvent(func(now consensus.Instant) { p.engine.HandleNonceBatch(now, batch) })
 }
 
-func (p *process) queueLogWrite(write func()) {
+// queueSignRequests drops obsolete and duplicate votes, as package signing does.
+func (p *process) queueSignRequests(requests []signer.Request) {
+	if len(p.signQueue) > 1 {
+		waiting := slices.DeleteFunc(p.signQueue[1:], func(write logWrite) bool { return write.vote != nil && !p.engine.IsVoteUseful(write.vote) })
+		p.signQueue = p.signQueue[:1+len(waiting)]
+	}
+	for _, request := range requests {
+		write := logWrite{perform: func() { p.signRequest(request) }}
+		if request.Statement.Type.IsVote() {
+			write.vote = &request.Statement
+		}
+		if !slices.ContainsFunc(p.signQueue, func(queued logWrite) bool { return queued.vote != nil && *queued.vote == request.Statement }) {
+			p.queueLogWrite(write)
+		}
+	}
+}
+
+func (p *process) queueLogWrite(write logWrite) {
 	if p.signQueue = append(p.signQueue, write); len(p.signQueue) == 1 {
 		p.startLogWrite()
 	}
@@ -299,7 +321,7 @@ func (p *process) startLogWrite() {
 	p.chargeSyncs(len(p.storage.logs))
 	p.chargeBackground(signVoteCost)
 	p.runAfter(max(p.scaleCost(signVoteCost), p.drawSyncDelay()), func() {
-		p.signQueue[0]()
+		p.signQueue[0].perform()
 		if p.signQueue = p.signQueue[1:]; len(p.signQueue) > 0 {
 			p.startLogWrite()
 		}
