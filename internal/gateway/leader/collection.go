@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -33,10 +34,10 @@ type collection struct {
 	awaited map[protocol.MemberID]bool
 	// slowSenders holds the members whose runs began to arrive after the minimum collection time.
 	slowSenders map[protocol.MemberID]bool
-	// largeRunSize is the total size of the admitted runs that exceed an equal share of the batch.
-	largeRunSize int
-	runs         []*entry.Run
-	isClosed     bool
+	// admittedSizes[i] is the total size of the admitted runs of less than 2^i bytes.
+	admittedSizes [bits.UintSize + 1]int
+	runs          []*entry.Run
+	isClosed      bool
 }
 
 func newCollection(batch *chain.Batch, capacity int, awaited []protocol.MemberID) *collection {
@@ -93,7 +94,8 @@ func (collection *collection) finishSender(sender protocol.MemberID) {
 	channels.SendSignal(collection.senderFinished)
 }
 
-// admitRun returns nil if the leader should read a run of size bytes from sender. It thus reads at most two batches' worth.
+// admitRun returns nil if the leader should read a run of size bytes from sender.
+// The smallest runs are included first, so much larger ones do not count against it. The leader reads at most one batch's worth for each power of two.
 func (collection *collection) admitRun(sender protocol.MemberID, size int) error {
 	collection.mutex.Lock()
 	defer collection.mutex.Unlock()
@@ -102,15 +104,17 @@ func (collection *collection) admitRun(sender protocol.MemberID, size int) error
 	if time.Since(collection.batch.ReceivedAt) >= collection.batch.Parameters.ComputeSealSchedule().MinCollection {
 		collection.slowSenders[sender] = true
 	}
-	switch maxSize := max(equalShare, min(stream.ComputeMaxRunSize(maxBatchSize), maxBatchSize-collection.largeRunSize)); {
+	sizeClass := bits.Len(uint(size))
+	switch maxSize := max(equalShare, min(stream.ComputeMaxRunSize(maxBatchSize), maxBatchSize-collection.admittedSizes[sizeClass])); {
 	case collection.isClosed:
 		return peer.ErrLateRun
 	case collection.senders[sender] || !collection.batch.HasMember(sender):
 		return fmt.Errorf("sender=%d, expected a member without an earlier run", sender)
 	case size > maxSize:
 		return fmt.Errorf("run has %d bytes, expected at most %d", size, maxSize)
-	case size > equalShare:
-		collection.largeRunSize += size
+	}
+	for ; sizeClass < len(collection.admittedSizes); sizeClass++ {
+		collection.admittedSizes[sizeClass] += max(0, size)
 	}
 	collection.senders[sender], collection.awaited[sender] = true, true
 	return nil

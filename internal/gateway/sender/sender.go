@@ -71,11 +71,8 @@ func (sender *sender) waitForFinalBatches(ctx context.Context, batch *chain.Batc
 func (sender *sender) buildRun(batch *chain.Batch) *entry.Run {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	queued, control := sender.Queue.GetSnapshot(), sender.Congestion.GetControl()
-	maxRunSize := min(stream.ComputeMaxRunSize(batch.Parameters.GetMaxBatchBytes()), control.GetSizeLimit()/2)
-	if !control.AllowsOverlap() {
-		sender.window.SuspendOverlap(batch.Number)
-	}
+	queued, maxRunSize := sender.Queue.GetSnapshot(), stream.ComputeMaxRunSize(batch.Parameters.GetMaxBatchBytes())
+	sender.window.SetCongestion(sender.Congestion.GetControl(), batch.Verifier.GetMemberCount())
 	// A gateway that lags too far to sign for batch is probably not the only one. Smaller batches let them catch up.
 	if queued.AppliedBatch < batch.GetStateBatch() && sender.window.HasUndecidedRun(queued.AppliedBatch) {
 		return nil

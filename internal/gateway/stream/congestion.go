@@ -19,6 +19,7 @@ const (
 
 	minDecrease, maxDecrease = 0.25, 0.7
 	minIncrease, maxIncrease = 1.02, 2.0
+	minRunIncrease           = 1.2
 )
 
 // Dispersal is what a storer has observed of one batch.
@@ -74,6 +75,16 @@ func (control *CongestionControl) RecordOutcome(parameters protocol.Parameters, 
 
 // GetSizeLimit returns the estimate in bytes, which may exceed any batch.
 func (control *CongestionControl) GetSizeLimit() int { return cmp.Or(control.sizeLimit, math.MaxInt32) }
+
+// computeRunLimit returns the size limit of a member's run after one of acceptedSize bytes. If all members offered
+// their backlogs, the runs alone would take the leader's downlink for the whole seal window.
+func (control *CongestionControl) computeRunLimit(acceptedSize, memberCount int) int {
+	if control.sizeLimit == 0 {
+		return math.MaxInt
+	}
+	increase := max(minRunIncrease, float64(control.sizeLimit)/float64(max(1, control.sealedSize, slices.Max(control.voidSizes[:]))))
+	return min(control.sizeLimit/2, max(control.sizeLimit/memberCount, int(increase*float64(acceptedSize))))
+}
 
 // AllowsOverlap reports whether the network can probably carry each entry twice.
 func (control *CongestionControl) AllowsOverlap() bool {

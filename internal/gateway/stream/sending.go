@@ -63,8 +63,11 @@ type SendWindow struct {
 	undecided []sentRun
 	// overlapCount is the number of runs that must still succeed before runs stop overlapping.
 	overlapCount int
-	// disjointBatch is a batch whose run does not overlap, whatever overlapCount is.
-	disjointBatch uint64
+	// control is the network's congestion at the last call of SetCongestion, when it had memberCount members.
+	control     CongestionControl
+	memberCount int
+	// acceptedSize estimates, from the last replies, the size of the largest run that a full batch has room for.
+	acceptedSize int
 	// undeliveredCount is the number of accepted runs that were not delivered since the last one that was.
 	undeliveredCount int
 	// congestionLimit caps sizeLimit unless it is 0. Without it, a backlog that the links cannot carry would void every batch.
@@ -76,8 +79,9 @@ func (window *SendWindow) SelectEntries(batch, appliedBatch, cursor uint64, pend
 	window.decideRuns(appliedBatch, cursor)
 	window.congestionLimit = min(window.congestionLimit, maxRunSize)
 	window.sizeLimit = min(cmp.Or(window.sizeLimit, maxRunSize), cmp.Or(window.congestionLimit, maxRunSize), maxRunSize-entry.RunOverhead)
+	window.sizeLimit = min(window.sizeLimit, window.control.computeRunLimit(window.acceptedSize, window.memberCount))
 	firstSequence = cursor
-	if window.overlapCount == 0 || batch == window.disjointBatch || countFitting(pending, window.sizeLimit) < len(pending) {
+	if window.overlapCount == 0 || !window.control.AllowsOverlap() || countFitting(pending, window.sizeLimit) < len(pending) {
 		firstSequence = min(window.predictCursor(cursor), cursor+uint64(len(pending)))
 	}
 	entries = pending[firstSequence-cursor:]
@@ -91,8 +95,10 @@ func (window *SendWindow) SelectEntries(batch, appliedBatch, cursor uint64, pend
 	return firstSequence, entries
 }
 
-// SuspendOverlap keeps the run for batch from repeating the entries of undecided runs.
-func (window *SendWindow) SuspendOverlap(batch uint64) { window.disjointBatch = batch }
+// SetCongestion applies to the following runs.
+func (window *SendWindow) SetCongestion(control *CongestionControl, memberCount int) {
+	window.control, window.memberCount = *control, memberCount
+}
 
 // HasUndecidedRun reports whether a batch after appliedBatch may include a run.
 func (window *SendWindow) HasUndecidedRun(appliedBatch uint64) bool {
@@ -138,7 +144,11 @@ func (window *SendWindow) predictCursor(cursor uint64) uint64 {
 // RecordReply doubles the size limit if the run for batch was accepted, and halves it if that was refused.
 func (window *SendWindow) RecordReply(batch uint64, reply Reply) {
 	if index := slices.IndexFunc(window.undecided, func(run sentRun) bool { return run.batch == batch }); index >= 0 {
-		if window.undecided[index].reply = reply; reply == ReplyRefused {
+		switch window.undecided[index].reply = reply; reply {
+		case ReplyAccepted:
+			window.acceptedSize = max(window.undecided[index].size, window.acceptedSize*9/10)
+		case ReplyRefused:
+			window.acceptedSize = window.undecided[index].size / 2
 			window.sizeLimit = min(window.sizeLimit, max(window.undecided[index].size, minRefusedSize))
 		}
 	}
