@@ -60,6 +60,16 @@ func (batch *Batch) GetRequestTimeout() time.Duration {
 	return max(minRequestTimeout, time.Duration(batch.Parameters.SealLag+1)*batch.Parameters.GetPeriod())
 }
 
+// ComputeSealSchedule returns the schedule of batch from its ReceivedAt. A certificate that arrives after its slot has started
+// shortens the window, down to the minimum collection time. A wrong clock can thus cost slack, but never a batch.
+func (batch *Batch) ComputeSealSchedule() protocol.SealSchedule {
+	schedule := batch.Parameters.ComputeSealSchedule()
+	lateness := batch.ReceivedAt.Sub(time.UnixMilli(batch.Verifier.ComputeSlotStart(batch.Header.TimeUnixMillis)))
+	lateness = max(0, min(lateness, schedule.MaxCollection-schedule.MinCollection))
+	schedule.Window, schedule.MaxCollection = schedule.Window-lateness, schedule.MaxCollection-lateness
+	return schedule
+}
+
 // HasMember reports whether member is in the member set of batch.
 func (batch *Batch) HasMember(member protocol.MemberID) bool {
 	return batch.Verifier.MemberSet.FindMember(member) != nil

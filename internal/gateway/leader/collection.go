@@ -63,10 +63,10 @@ func (collection *collection) listSlowSenders() []protocol.MemberID {
 
 // waitForRuns returns once a run has had time to cross the network's stated round trip and no member is awaited.
 // Faulty members can always be awaited, so that wait takes at most half of the seal window's slack.
-func (collection *collection) waitForRuns(ctx context.Context) {
-	batch, schedule := collection.batch, collection.batch.Parameters.ComputeSealSchedule()
+func (collection *collection) waitForRuns(ctx context.Context, hasSlack bool) {
+	batch, schedule := collection.batch, collection.batch.ComputeSealSchedule()
 	// The certificate can reach a sender one trip after the leader, and its run takes another.
-	duration := max(schedule.MinCollection, min(schedule.MinCollection/2+batch.Parameters.GetMaxRoundTrip(), schedule.MaxCollection))
+	duration := max(schedule.MinCollection, min(schedule.MinCollection/2+batch.Parameters.GetMaxRoundTrip(), batch.Parameters.ComputeSealSchedule().MaxCollection))
 	ctx, cancel := context.WithDeadline(ctx, batch.ReceivedAt.Add(max(duration, (duration+schedule.MaxCollection)/2)))
 	defer cancel()
 	select {
@@ -75,7 +75,7 @@ func (collection *collection) waitForRuns(ctx context.Context) {
 		return
 	case <-time.After(time.Until(batch.ReceivedAt.Add(duration))):
 	}
-	for collection.hasAwaitedSender() && ctx.Err() == nil {
+	for hasSlack && collection.hasAwaitedSender() && ctx.Err() == nil {
 		channels.WaitForSignal(ctx, collection.senderFinished)
 	}
 }

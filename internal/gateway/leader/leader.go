@@ -95,7 +95,7 @@ func (leader *Leader) leadBatch(collection *collection) error {
 	batch := collection.batch
 	ctx, cancel := context.WithTimeout(leader.Lifetime, batch.GetRequestTimeout())
 	defer cancel()
-	collection.waitForRuns(ctx)
+	collection.waitForRuns(ctx, leader.Congestion.GetControl().HasHeadroom())
 	state, err := leader.WaitForState(ctx, batch)
 	if err != nil {
 		collection.buildContent(0)
@@ -105,7 +105,10 @@ func (leader *Leader) leadBatch(collection *collection) error {
 	if leader.alterProposal != nil {
 		leader.alterProposal(proposal)
 	}
+	collectionTime := time.Since(batch.ReceivedAt)
 	availability, err := leader.disperseShards(proposal)
+	leader.Logger.Warn("dispersed batch", "batch", batch.Number, "run_count", len(collection.runs), "size", len(proposal.Content), "capacity", collection.capacity,
+		"collected_ms", collectionTime.Milliseconds(), "signed_ms", time.Since(batch.ReceivedAt).Milliseconds(), "is_available", err == nil)
 	if err != nil {
 		return err
 	}

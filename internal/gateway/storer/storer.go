@@ -78,7 +78,7 @@ func (storer *storer) handleShard(ctx context.Context, request *peer.Request) ([
 
 func (storer *storer) recordDispersal(batch *chain.Batch, request *peer.Request) {
 	size := min(request.BodySize, batch.GetMaxShardMessageSize()) * batch.Code.DataCount
-	storer.Congestion.RecordDispersal(batch.Number, stream.Dispersal{Size: size, Delay: time.Since(batch.ReceivedAt)})
+	storer.Congestion.RecordDispersal(batch.Number, stream.Dispersal{Size: size, Delay: time.Since(batch.ReceivedAt), Schedule: batch.ComputeSealSchedule()})
 }
 
 // storeShard returns the storage signature, which states that the shard is synced and that the descriptor has this gateway's synced state.

@@ -19,7 +19,9 @@ const (
 
 	minDecrease, maxDecrease = 0.25, 0.7
 	minIncrease, maxIncrease = 1.02, 2.0
-	minRunIncrease           = 1.2
+	// headroomGain is low because the last storer that a seal needs gets its shard later than most.
+	headroomGain   = 0.25
+	minRunIncrease = 1.2
 )
 
 // Dispersal is what a storer has observed of one batch.
@@ -27,11 +29,13 @@ type Dispersal struct {
 	// Size is that of the content in bytes.
 	Size int
 	// Delay runs from the batch's certificate to the arrival of the storer's shard.
-	Delay time.Duration
+	Delay    time.Duration
+	Schedule protocol.SealSchedule
 }
 
 // computeHeadroom returns the factor by which the dispersal could have taken longer.
-func (dispersal Dispersal) computeHeadroom(schedule protocol.SealSchedule) float64 {
+func (dispersal Dispersal) computeHeadroom() float64 {
+	schedule := dispersal.Schedule
 	available := max(schedule.Upload, schedule.MaxCollection+schedule.Upload-schedule.MinCollection)
 	return float64(available) / float64(max(time.Millisecond, dispersal.Delay-schedule.MinCollection))
 }
@@ -53,13 +57,13 @@ type CongestionControl struct {
 
 // RecordOutcome is called once for each final batch whose shard has begun to arrive.
 func (control *CongestionControl) RecordOutcome(parameters protocol.Parameters, dispersal Dispersal, isSealed bool) {
-	headroom, previousVoidSize := dispersal.computeHeadroom(parameters.ComputeSealSchedule()), slices.Max(control.voidSizes[:])
+	headroom, previousVoidSize := dispersal.computeHeadroom(), slices.Max(control.voidSizes[:])
 	control.lacksHeadroom = dispersal.Size > minCongestedSize && headroom < maxIncrease
 	control.sealedSize = int(sealedSizeDecay * float64(control.sealedSize))
 	copy(control.voidSizes[1:], control.voidSizes[:])
 	if isSealed {
 		control.sealedSize, control.voidSizes[0] = max(control.sealedSize, dispersal.Size), 0
-		increased := max(minIncrease*float64(control.sizeLimit), min(headroom, maxIncrease)*float64(min(dispersal.Size, control.sizeLimit)))
+		increased := max(minIncrease*float64(control.sizeLimit), min(1+headroomGain*(headroom-1), maxIncrease)*float64(min(dispersal.Size, control.sizeLimit)))
 		if control.sizeLimit = int(increased); control.sizeLimit >= parameters.GetMaxBatchBytes() {
 			control.sizeLimit = 0
 		}
@@ -85,6 +89,9 @@ func (control *CongestionControl) computeRunLimit(acceptedSize, memberCount int)
 	increase := max(minRunIncrease, float64(control.sizeLimit)/float64(max(1, control.sealedSize, slices.Max(control.voidSizes[:]))))
 	return min(control.sizeLimit/2, max(control.sizeLimit/memberCount, int(increase*float64(acceptedSize))))
 }
+
+// HasHeadroom reports whether the last batch was small, or could have taken twice as long.
+func (control *CongestionControl) HasHeadroom() bool { return !control.lacksHeadroom }
 
 // AllowsOverlap reports whether the network can probably carry each entry twice.
 func (control *CongestionControl) AllowsOverlap() bool {

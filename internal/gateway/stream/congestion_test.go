@@ -22,11 +22,11 @@ func TestVoidBatchesOfFaultyLeadersDoNotLimitThroughput(t *testing.T) {
 			pendingSize += offeredSize
 			maxPendingSize = max(maxPendingSize, pendingSize)
 			if random.IntN(3) == 0 {
-				control.RecordOutcome(parameters, Dispersal{Size: voidSize, Delay: time.Minute}, false)
+				control.RecordOutcome(parameters, Dispersal{Size: voidSize, Delay: time.Minute, Schedule: schedule}, false)
 				continue
 			}
 			size := min(pendingSize, control.GetSizeLimit(), parameters.GetMaxBatchBytes())
-			control.RecordOutcome(parameters, Dispersal{Size: size, Delay: schedule.MinCollection + time.Duration(size/bytesPerMillisecond)*time.Millisecond}, true)
+			control.RecordOutcome(parameters, Dispersal{Size: size, Delay: schedule.MinCollection + time.Duration(size/bytesPerMillisecond)*time.Millisecond, Schedule: schedule}, true)
 			pendingSize -= size
 		}
 		require.Less(t, maxPendingSize, 20*offeredSize, "voidSize=%d", voidSize)
