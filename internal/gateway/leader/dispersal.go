@@ -3,7 +3,6 @@ package leader
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -14,8 +13,6 @@ import (
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol"
 )
-
-const minStagedSize, spareStorerDivisor = 128 << 10, 5
 
 // Proposal is a batch's content as the leader disperses it.
 type Proposal struct {
@@ -55,28 +52,14 @@ func (leader *Leader) disperseShards(proposal *Proposal) (*protocol.Availability
 		err   error
 	}
 	replies := make(chan reply, len(proposal.Shards))
-	threshold, lastErr := protocol.ComputeStorerThreshold(proposal.Batch.Verifier.GetMemberCount()), protocol.ErrInvalidSignature
-	// Shards that share the uplink all arrive late. Those that the seal needs therefore have it until a storer answers.
-	headStart, endHeadStart := context.WithTimeout(leader.Lifetime, proposal.Batch.Parameters.ComputeSealSchedule().Upload)
-	defer endHeadStart()
-	firstCount := len(proposal.Shards)
-	if len(proposal.Content) > minStagedSize {
-		firstCount = threshold + (len(proposal.Shards)-threshold)/spareStorerDivisor
-	}
-	ownIndex, _ := proposal.Batch.Verifier.MemberSet.FindIndex(leader.Member)
-	for rank, index := range rand.Perm(len(proposal.Shards)) {
+	for index := range proposal.Shards {
 		leader.Goroutines.Go(func() {
-			if rank >= firstCount && index != ownIndex {
-				<-headStart.Done()
-			}
 			share, err := leader.sendShard(proposal, index)
-			if index != ownIndex && err == nil {
-				endHeadStart()
-			}
 			replies <- reply{protocol.MemberShare{SignerIndex: index, Share: share}, err}
 		})
 	}
 	shares := shareSet{batch: proposal.Batch, digest: proposal.Descriptor.ComputeDigest()}
+	threshold, lastErr := protocol.ComputeStorerThreshold(proposal.Batch.Verifier.GetMemberCount()), protocol.ErrInvalidSignature
 	for range proposal.Shards {
 		if reply := <-replies; reply.err != nil {
 			lastErr = reply.err
