@@ -62,7 +62,7 @@ func (collection *collection) listSlowSenders() []protocol.MemberID {
 }
 
 // waitForRuns returns once a run has had time to cross the network's stated round trip and no member is awaited.
-// Faulty members can always be awaited, so that wait takes at most half of the seal window's slack.
+// Faulty members can always be awaited, so that wait takes at most half of the seal window's slack, and requires hasSlack.
 func (collection *collection) waitForRuns(ctx context.Context, hasSlack bool) {
 	batch, schedule := collection.batch, collection.batch.ComputeSealSchedule()
 	// The certificate can reach a sender one trip after the leader, and its run takes another.

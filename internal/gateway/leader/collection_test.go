@@ -22,8 +22,24 @@ func TestFloodOfLargeRunsLeavesEqualShare(t *testing.T) {
 	}
 	require.ErrorContains(t, runs.admitRun(0, 100), "earlier run")
 	require.ErrorContains(t, runs.admitRun(memberCount, 100), "expected a member")
-	require.ErrorContains(t, runs.admitRun(4, maxBatchSize/memberCount+1), "expected at most 131072")
+	require.ErrorContains(t, runs.admitRun(4, maxBatchSize/4), "expected at most 131072")
 	require.NoError(t, runs.admitRun(4, maxBatchSize/memberCount))
 	runs.buildContent(maxBatchSize)
 	require.ErrorIs(t, runs.admitRun(5, 100), peer.ErrLateRun)
+}
+
+func TestFloodOfLargeRunsAdmitsSmallerRunAboveEqualShare(t *testing.T) {
+	const memberCount, maxBatchSize = 40, 1 << 20
+	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
+	parameters.MaxBatchMiB = 1
+	runs := newCollection(&chain.Batch{Verifier: testnet.New(memberCount, 1, parameters).Verifier, Parameters: parameters}, maxBatchSize, nil)
+	for member := range protocol.MemberID(4) {
+		require.NoError(t, runs.admitRun(member, maxBatchSize/4))
+	}
+	require.Error(t, runs.admitRun(4, maxBatchSize/4))
+	for member := range protocol.MemberID(8) {
+		require.NoError(t, runs.admitRun(4+member, maxBatchSize/8))
+	}
+	require.Error(t, runs.admitRun(12, maxBatchSize/8))
+	require.NoError(t, runs.admitRun(12, maxBatchSize/16))
 }

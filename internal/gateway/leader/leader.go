@@ -107,7 +107,7 @@ func (leader *Leader) leadBatch(collection *collection) error {
 	}
 	collectionTime := time.Since(batch.ReceivedAt)
 	availability, err := leader.disperseShards(proposal)
-	leader.Logger.Warn("dispersed batch", "batch", batch.Number, "run_count", len(collection.runs), "size", len(proposal.Content), "capacity", collection.capacity,
+	leader.Logger.Debug("dispersed batch", "batch", batch.Number, "run_count", len(collection.runs), "size", len(proposal.Content), "capacity", collection.capacity,
 		"collected_ms", collectionTime.Milliseconds(), "signed_ms", time.Since(batch.ReceivedAt).Milliseconds(), "is_available", err == nil)
 	if err != nil {
 		return err
