@@ -12,8 +12,8 @@ import (
 const (
 	// roleRetention is how long a former collector keeps its budgets. It exceeds the time for which TCP repairs a link.
 	roleRetention = 15 * time.Second
-	// After stallTimeout without a new round, every member counts as a collector and none is restricted. The
-	// node may be behind, members send skip votes to further successors, and a quorum may need the accused.
+	// After stallTimeout without a new batch, every member counts as a collector and none is restricted. The node may be behind, members send
+	// skip votes to further successors, and a quorum may need the accused. Rounds can advance meanwhile, because sums carry the votes of expelled members, but not their anchors.
 	stallTimeout = 8 * time.Second
 	// unrestrictedLinkCount is the mean number of nodes that do not restrict an accused member, so that it can always follow
 	// the chain. None of them is honest with probability e^-21.
@@ -26,14 +26,14 @@ type roleTable struct {
 	self  protocol.MemberID
 	// collectorExpiries holds the time until which each member counts as a collector.
 	collectorExpiries map[protocol.MemberID]time.Duration
-	roundStartedAt    time.Duration
+	batchCertifiedAt  time.Duration
 	// restricted holds the restricted members, each with the end of its expulsion or 0.
 	restricted map[protocol.MemberID]time.Duration
 }
 
 // EnterRound must be called whenever the round or batch of the node self changes. collectors holds
 // every member to which votes, anchors or complaints of that round are sent, including self if it is one.
-func (c *Controller) EnterRound(now time.Duration, self protocol.MemberID, collectors []protocol.MemberID) {
+func (c *Controller) EnterRound(now time.Duration, self protocol.MemberID, collectors []protocol.MemberID, isNewBatch bool) {
 	table := &c.roles
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -42,7 +42,9 @@ func (c *Controller) EnterRound(now time.Duration, self protocol.MemberID, colle
 			table.restricted[id] = 0
 		}
 	}
-	table.self, table.roundStartedAt = self, now
+	if table.self = self; isNewBatch {
+		table.batchCertifiedAt = now
+	}
 	for id, expiry := range table.collectorExpiries {
 		if table.collectorExpiries[id] = min(expiry, now+roleRetention); expiry <= now {
 			delete(table.collectorExpiries, id)
@@ -72,7 +74,7 @@ func (c *Controller) RemoveAccused(id protocol.MemberID) {
 }
 
 func (table *roleTable) isStalledLocked(now time.Duration) bool {
-	return now >= table.roundStartedAt+stallTimeout
+	return now >= table.batchCertifiedAt+stallTimeout
 }
 
 // linkRole determines the budgets of a link.

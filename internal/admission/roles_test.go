@@ -15,7 +15,7 @@ const selfID, collectorID, firstAccusedID protocol.MemberID = 0, 3, 100
 
 func newOrdinaryController(memberCount int) *Controller {
 	controller := NewController(testPeriod, memberCount)
-	controller.EnterRound(0, selfID, []protocol.MemberID{collectorID})
+	controller.EnterRound(0, selfID, []protocol.MemberID{collectorID}, true)
 	return controller
 }
 
@@ -23,7 +23,7 @@ func newOrdinaryController(memberCount int) *Controller {
 // of class in each second from start to end. Rounds with collectors go on, and other peers keep the pools empty.
 func countThrottled(controller *Controller, collectors []protocol.MemberID, class Class, perSecond int, start, end time.Duration) (droppedCount, pauseCount int) {
 	for now := start; now < end; now += time.Second / time.Duration(perSecond) {
-		controller.EnterRound(now, selfID, collectors)
+		controller.EnterRound(now, selfID, collectors, true)
 		countAdmitted(controller.budgets.Load().ordinaryDatagrams, now, flooderID)
 		countAdmitted(controller.budgets.Load().ordinaryFrames[class], now, flooderID)
 		if controller.ChargeDatagram(now, honestID) >= DatagramExcess {
@@ -55,7 +55,7 @@ func TestThrottleRateOfAVoterUnlessEitherEndCollects(t *testing.T) {
 func TestPausesHoldOrdinaryLinkToItsExcessRate(t *testing.T) {
 	controller, frameCount := NewController(testPeriod, 300), 0
 	for now := time.Duration(0); now < time.Minute; frameCount++ {
-		controller.EnterRound(now, selfID, []protocol.MemberID{collectorID})
+		controller.EnterRound(now, selfID, []protocol.MemberID{collectorID}, true)
 		countAdmitted(controller.budgets.Load().ordinaryFrames[ClassVoting], now, flooderID)
 		now += controller.ChargeFrame(now, honestID, ClassVoting, 1)
 	}
@@ -73,7 +73,7 @@ func TestNodeThatIsBehindExpelsNoVoter(t *testing.T) {
 
 func TestFormerCollectorKeepsItsBudgetsForTheRetention(t *testing.T) {
 	controller, collectors := NewController(testPeriod, 300), []protocol.MemberID{collectorID}
-	controller.EnterRound(0, selfID, []protocol.MemberID{honestID})
+	controller.EnterRound(0, selfID, []protocol.MemberID{honestID}, true)
 	droppedCount, pauseCount := countThrottled(controller, collectors, ClassVoting, 30, time.Hour, time.Hour+roleRetention)
 	require.Zero(t, droppedCount+pauseCount)
 	droppedCount, _ = countThrottled(controller, collectors, ClassVoting, 30, time.Hour+roleRetention, time.Hour+2*roleRetention)
@@ -87,7 +87,7 @@ func sendFromAccused(controller *Controller, collector protocol.MemberID, accuse
 		controller.AddAccused(id, random)
 	}
 	for now := time.Duration(0); now <= time.Minute; now += interval {
-		controller.EnterRound(now, selfID, []protocol.MemberID{collector})
+		controller.EnterRound(now, selfID, []protocol.MemberID{collector}, true)
 		for id := firstAccusedID; id < endID; id++ {
 			controller.ChargeFrame(now, id, ClassVoting, 100)
 		}
@@ -131,6 +131,15 @@ func TestReinstatementOrStallEndsExpulsionOfAccusedMembers(t *testing.T) {
 		controller.ChargeFrame(stalledAt, expelled[1], ClassEvidence, 100)
 	}
 	require.False(t, controller.IsExpelled(stalledAt, expelled[1]))
-	controller.EnterRound(stalledAt, selfID, []protocol.MemberID{collectorID})
+	controller.EnterRound(stalledAt, selfID, []protocol.MemberID{collectorID}, true)
 	require.False(t, controller.IsExpelled(stalledAt, expelled[1]), "after the stall")
+}
+
+func TestSkippedRoundsDoNotProlongExpulsionOfAccusedMembers(t *testing.T) {
+	controller := newOrdinaryController(300)
+	expelled := sendFromAccused(controller, collectorID, 99, testPeriod)
+	for now := time.Minute; now <= time.Minute+stallTimeout; now += testPeriod {
+		controller.EnterRound(now, selfID, []protocol.MemberID{collectorID}, false)
+		require.Equal(t, now < time.Minute+stallTimeout, controller.IsExpelled(now, expelled[0]), "now=%s", now)
+	}
 }

@@ -152,7 +152,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 		loop.links.Admission.ResizeBudgets(core.GetPeriod(loop.trust), loop.trust.GetLatestVerifier().GetMemberCount())
 	}
 	if len(actions.Commits)+len(actions.Certificates) > 0 {
-		loop.links.Admission.EnterRound(now.Monotonic, loop.self, loop.Engine.ListCollectors())
+		loop.links.Admission.EnterRound(now.Monotonic, loop.self, loop.Engine.ListCollectors(), len(actions.Commits) > 0)
 	}
 	if fork := actions.Fork; fork != nil {
 		services.evidence.SaveFork(fork)

@@ -45,7 +45,7 @@ func TestSenderStaysWithinReceiversDatagramBudget(t *testing.T) {
 			sender.SendAgain(new(wire.Ticket), peer)
 			for _, send := range m.Actions.Sends {
 				if send.Delivery != wire.DeliveryStream {
-					receiver.EnterRound(m.Now.Monotonic, 1, []protocol.MemberID{1})
+					receiver.EnterRound(m.Now.Monotonic, 1, []protocol.MemberID{1}, true)
 					require.Less(t, receiver.ChargeDatagram(m.Now.Monotonic, 0), admission.DatagramFlood, "memberCount=%d", memberCount)
 				}
 			}

@@ -244,7 +244,7 @@ func (p *process) advanceEngine() {
 		p.admission.ResizeBudgets(p.membership.trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod(), s.scenario.MemberCount)
 	}
 	if len(actions.Commits)+len(actions.Certificates) > 0 {
-		p.admission.EnterRound(now.Monotonic, p.id, p.engine.ListCollectors())
+		p.admission.EnterRound(now.Monotonic, p.id, p.engine.ListCollectors(), len(actions.Commits) > 0)
 	}
 	p.unsynced.addActions(actions)
 	p.membership.followActions(actions)
