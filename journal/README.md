@@ -110,6 +110,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The simulator's CPU model and packet caps](simulator-calibration.md)
 - [The early round on separate machines](early-round-on-machines.md)
 - [Long runs on separate machines](long-runs-on-machines.md)
+- [Long runs on separate machines, and where their tail arises](long-runs-on-machines.md)
 
 ## Code and tests
 
