@@ -35,7 +35,7 @@ func (s *supervisor) writeGatewayConfig() error {
 	_, nodePort, _ := net.SplitHostPort(addresses.API)
 	gateway.NodeURL, gateway.GenesisFile, gateway.NodeTokenFile, gateway.TokenFile = "http://127.0.0.1:"+nodePort, r.getGenesisFile(), s.entry.TokenFile, s.entry.TokenFile
 	gateway.APIAddress, gateway.PeerAddress, gateway.PeerListenAddress = r.shiftToGateway(addresses.APIListen), r.shiftToGateway(addresses.Peer), r.shiftToGateway(addresses.PeerListen)
-	gateway.AllowsCleartextToken = true
+	gateway.AllowsCleartextToken, gateway.LogLevelName = true, strings.ToLower(r.LogLevel.String())
 	honestMembers := r.listHonestMembers()
 	for _, id := range honestMembers[:min(gatewayBootstrapCount, len(honestMembers))] {
 		gateway.BootstrapAddresses = append(gateway.BootstrapAddresses, r.shiftToGateway(r.Addresses[id].Peer))
