@@ -115,6 +115,13 @@ func cutOffFirstSite(meter *paceMeter) {
 	s.schedule(duration, s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool { return isCutOff[from] != isCutOff[to] }}))
 }
 
+// coordinatorLies are the behaviours of scenarios/pace-lying-coordinators.json. No liar is silent or convicted, so each coordinates in turn.
+const coordinatorLies = "silent_coordinator,withheld_certificates,hidden_commit,stale_proposal,postdated_proposal,dropped_tickets,delayed_certificates," +
+	"slowest_tolerated,late_proposal,steps_at_deadlines,withheld_commit,quorum_only,split_commit_and_skip,withheld_votes,silent_collector,selective_collector," +
+	"late_tickets,near_bound_anchors,false_complaints"
+
+func shortenEpochs(scenario *Scenario) { scenario.Parameters.EpochLength = 16 }
+
 var paceCases = []paceCase{
 	{name: "healthy"},
 	{name: "silent_loss", behaviour: "silence", packetLossRate: 0.01},
@@ -122,7 +129,8 @@ var paceCases = []paceCase{
 	{name: "silent_clocks", behaviour: "silence", editScenario: func(scenario *Scenario) { scenario.MaxClockSkew = 80 * time.Millisecond }},
 	{name: "silent_slow_network", behaviour: "silence", packetLossRate: 0.01, burstRate: 0.005, roundTripFactor: 3},
 	{name: "liars_both_losses", behaviour: adversary.All, packetLossRate: 0.01, burstRate: 0.005},
-	{name: "liars_short_epochs", behaviour: adversary.All, packetLossRate: 0.01, burstRate: 0.005, editScenario: func(scenario *Scenario) { scenario.Parameters.EpochLength = 16 }},
+	{name: "liars_short_epochs", behaviour: adversary.All, packetLossRate: 0.01, burstRate: 0.005, editScenario: shortenEpochs},
+	{name: "lying_coordinators", behaviour: coordinatorLies, packetLossRate: 0.01, burstRate: 0.005, editScenario: shortenEpochs},
 	{name: "covert_both_losses", behaviour: strings.Join(adversary.ListCovertBehaviours(), ","), packetLossRate: 0.01, burstRate: 0.005},
 	{name: "coordinator_killed", injectFault: killCoordinator, faultInterval: 5 * time.Second},
 	{name: "coordinator_paused", injectFault: pauseCoordinator, faultInterval: 5 * time.Second},
