@@ -94,11 +94,12 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 	isUsable := len(selected) >= m.Verifier.QuorumSize && rule.FitsMedian(timeUnixMillis, median)
 	// Among the first quorum, faulty members and one wrong clock can set the median. If it is far from this member's anchor,
 	// more anchors correct it. A time that this member's clock has passed since is not far: in a retry it enters the round first.
+	// Nor is an old median if the chosen time makes up for it, because early anchors are a sync and a trip old.
 	own := c.voter.GetAnchor()
-	isPlausible := own == nil || safety.IsAtMostAfter(own.TimeUnixMillis, median, rule.MaxErrorMillis/2) &&
+	isPlausible := own == nil || safety.IsAtMostAfter(own.TimeUnixMillis, timeUnixMillis, rule.MaxErrorMillis/2) &&
 		(safety.IsAtMostAfter(median, own.TimeUnixMillis, rule.MaxErrorMillis/2) || median <= m.Now.GetUnixMillis())
 	switch {
-	case isUsable && isPlausible:
+	case isUsable && isPlausible && !c.payload.IsSealAwaited(timeUnixMillis):
 	case !m.HasReached(c.pacemaker.GetRoundStart() + m.GetPhaseTimeout(1)):
 		return nil, 0
 	case !isUsable:
@@ -113,8 +114,12 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 func (c *Coordinator) chooseTime(median int64, rule safety.TimeRule) (timeUnixMillis int64) {
 	m := c.member
 	minFreshTime := m.Now.GetUnixMillis() + m.GetPhaseTimeout(m.GetAttempt()).Milliseconds() - rule.MaxErrorMillis
-	slotEnd := m.Verifier.ComputeSlotStart(median) + int64(m.GetParameters().PeriodMillis) - 1
-	freshTime := max(minFreshTime, min(minFreshTime+rule.MaxErrorMillis/2, slotEnd))
+	freshTime := minFreshTime + rule.MaxErrorMillis/2
+	// On a local network this member forms the certificates itself, so its samples omit the queues that a header passes.
+	if !m.IsLocalNetwork || m.GetQueueingDelay() <= m.ScalePeriod(0.5) {
+		slotEnd := m.Verifier.ComputeSlotStart(median) + int64(m.GetParameters().PeriodMillis) - 1
+		freshTime = max(minFreshTime, min(freshTime, slotEnd))
+	}
 	return max(m.Verifier.ComputeNextSlotStart(m.Head.Header), median, min(freshTime, median+rule.AllowanceMillis))
 }
 

@@ -3,8 +3,8 @@
 // U is the phase timeout, [local.Member.GetPhaseTimeout]. A round starts at the latest of
 // its entry, the opening of its batch, and the end of rule 1.
 //
-//  1. After a prepare certificate, wait for the commit certificate until four declared phase timeouts after the opening, but for
-//     U to 2.5*U from the commit vote's release, and 2.5*U after a repeat, plus the queueing delay.
+//  1. After a prepare certificate, wait for the commit certificate for as long as the batch has been open, but for
+//     1.75*U to 2.5*U from the commit vote's release, plus the queueing delay.
 //     Ask the relays for the last U/4, and then accept a repeat. The other rules apply only after this wait.
 //     A member that has skipped the prepared round does not wait.
 //  2. Complain of a round that has no proposal after 2*U or no prepare certificate after 3*U, or when its coordinator's link is lost.
@@ -121,19 +121,13 @@ func (p *Pacemaker) StartRound() {
 		}
 	}
 	p.enteredAt, p.skips, p.abstentions, p.timeouts = m.Now.Monotonic, retrySchedule{}, retrySchedule{}, timeouts{}
-	// A multiple of the measured timeout would multiply the difference between the members and the coordinator of the repeat.
-	timeout, roundEnd := m.GetPhaseTimeout(1), p.Slot.OpensAt+commitPhaseCount*local.ComputeDeclaredPhaseTimeout(m.GetParameters())
 	releasedAt := p.enteredAt
 	if header := m.FindPreparedHeader(m.Round - 1); header != nil {
-		if releasedAt = max(releasedAt, m.ConvertToMonotonic(header.TimeUnixMillis)); header.Round != m.Round-1 {
-			roundEnd = local.Never
-		}
+		releasedAt = max(releasedAt, m.ConvertToMonotonic(header.TimeUnixMillis))
 	}
-	if p.prepare.round == m.Round-1 && m.GetAttempt() == 2 {
-		// After an abrupt slowdown, a batch's first prepare phase is the only sample. A premature repeat would split the next round's votes.
-		roundEnd = max(roundEnd, releasedAt+2*(p.enteredAt-p.prepare.requestedAt))
-	}
-	p.commitWaitEndsAt = max(releasedAt+timeout, min(roundEnd, releasedAt+timeout*5/2)) + m.GetQueueingDelay()
+	// A premature repeat would split the next round's votes. After an abrupt slowdown, the batch's own duration is the only sample.
+	timeout := m.GetPhaseTimeout(1)
+	p.commitWaitEndsAt = releasedAt + min(max(p.enteredAt-p.Slot.OpensAt, timeout*7/4), timeout*5/2) + m.GetQueueingDelay()
 }
 
 // IsCommitWaitOver applies rule 1.
@@ -177,7 +171,7 @@ func (p *Pacemaker) GetRoundStart() time.Duration {
 func (p *Pacemaker) getDeadline(observed Observation, phaseCount int) time.Duration {
 	m, start := p.member, p.GetRoundStart()
 	timeout := m.GetPhaseTimeout(m.GetAttempt())
-	if observed.HasAnchoredEarly || !m.FindJustification().CanExtend {
+	if observed.HasAnchoredEarly && m.FindJustification().CanExtend {
 		start = max(p.Slot.OpensAt, start-min(timeout, m.ScalePeriod(maxRetryCredit)))
 	}
 	return start + time.Duration(phaseCount)*timeout

@@ -16,11 +16,12 @@ import (
 )
 
 const (
-	// phase is the declared phase timeout of the fixture, and credit what a repeat or an early anchor takes from a round.
-	phase      = 90 * time.Millisecond
-	credit     = 500 * time.Millisecond / 6
-	commitWait = phase * 5 / 2
-	never      = local.Never
+	// phase is the declared phase timeout of the fixture, and credit what an early anchor takes from a round.
+	phase         = 90 * time.Millisecond
+	credit        = 500 * time.Millisecond / 6
+	commitWait    = phase * 7 / 4
+	maxCommitWait = phase * 5 / 2
+	never         = local.Never
 )
 
 // fixture is a fully linked member whose first slot has just opened.
@@ -147,16 +148,20 @@ func TestRulesFireAtTheirDeadlines(t *testing.T) {
 	}{
 		"1: late commit certificate": {
 			func(f *fixture) { f.applyCertificate(protocol.TypePrepare, 1) },
-			timeline{commitWait - phase/4, commitWait - credit + 2*phase, commitWait - credit + 5*phase},
+			timeline{commitWait - phase/4, commitWait + 2*phase, commitWait + 5*phase},
 		},
 		"1: late prepare certificate": {func(f *fixture) {
 			f.runFor(3 * phase)
 			f.applyCertificate(protocol.TypePrepare, 1)
-		}, timeline{phase * 3 / 4, 3*phase - credit, 6*phase - credit}},
+		}, timeline{maxCommitWait - phase/4, maxCommitWait + 2*phase, maxCommitWait + 5*phase}},
+		"1: slow prepare certificate": {func(f *fixture) {
+			f.runFor(2 * phase)
+			f.applyCertificate(protocol.TypePrepare, 1)
+		}, timeline{2*phase - phase/4, 4 * phase, 7 * phase}},
 		"1: precedes rule 4": {func(f *fixture) {
 			f.applyCertificate(protocol.TypePrepare, 1)
 			f.observed.HasFailed = true
-		}, timeline{commitWait - phase/4, commitWait - credit + 2*phase, commitWait}},
+		}, timeline{commitWait - phase/4, commitWait + 2*phase, commitWait}},
 		"1: ends on a skip certificate": {func(f *fixture) {
 			f.applyCertificate(protocol.TypePrepare, 1)
 			f.runFor(phase)
@@ -181,7 +186,7 @@ func TestRulesFireAtTheirDeadlines(t *testing.T) {
 		"slow skip after a premature one": {func(f *fixture) {
 			f.skipPreparedRound()
 			f.failAttempts(1, time.Second)
-		}, timeline{2800*step - credit, 2800*step - credit, 7000*step - credit}},
+		}, timeline{2800 * step, 2800 * step, 7000 * step}},
 		"1: not after a skip vote":       {(*fixture).skipPreparedRound, timeline{0, 2 * phase, 5 * phase}},
 		"unestimated fifth attempt":      {func(f *fixture) { f.failAttempts(4, step) }, buildSilent(250 * step)},
 		"quick skips of a stall":         {func(f *fixture) { f.failAttempts(7, step) }, silent},

@@ -93,15 +93,15 @@ func (p *Payload) auditHeader(review *Review) Verdict {
 	} else if response != nil {
 		if audit.response, audit.verdict = nil, VerdictInvalid; p.auditAnchors(response.Anchors, review) && p.auditStampRoots(response, review) {
 			earliest, _ := FindTimeRange(response.Anchors)
-			audit.verdict, audit.hasAnchorBeforeSlot = VerdictValid, earliest < p.computeOpeningTime(review.Proposal.GetHeader())
+			audit.verdict, audit.hasAnchorBeforeSlot = VerdictValid, earliest < p.computeOpeningTime(review.Proposal.GetHeader().TimeUnixMillis)
 		}
 	}
 	return audit.verdict
 }
 
-// computeOpeningTime returns the time from which an anchor belongs to the slot of header.
-func (p *Payload) computeOpeningTime(header *protocol.Header) (unixMillis int64) {
-	return p.member.Verifier.ComputeSlotStart(header.TimeUnixMillis) - int64(p.member.GetParameters().RoundLeadMillis)
+// computeOpeningTime returns the time from which an anchor belongs to the slot of timeUnixMillis.
+func (p *Payload) computeOpeningTime(timeUnixMillis int64) (unixMillis int64) {
+	return p.member.Verifier.ComputeSlotStart(timeUnixMillis) - int64(p.member.GetParameters().RoundLeadMillis)
 }
 
 func (p *Payload) auditAnchors(anchors []protocol.Anchor, review *Review) bool {

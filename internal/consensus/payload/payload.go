@@ -206,7 +206,7 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 	lacksPath := p.Stamps.next.isCarrying && !slices.ContainsFunc(p.Stamps.next.paths, isOwnPath)
 	m, slotStart := p.member, p.member.Verifier.ComputeSlotStart(header.TimeUnixMillis)
 	isLate := m.GetAttempt() > 1 || slotStart > m.Verifier.ComputeNextSlotStart(m.Head.Header)
-	if openingTime := p.computeOpeningTime(header); isLate && review.Anchor.TimeUnixMillis < openingTime {
+	if openingTime := p.computeOpeningTime(header.TimeUnixMillis); isLate && review.Anchor.TimeUnixMillis < openingTime {
 		// The anchor does not show what this member held at the opening. A seal that arrived after the opening is late for this header.
 		held := p.GetInputs()
 		if required.Ticket = held.Ticket; p.Seals.heldSince[p.Seals.getDueBatch()] <= m.ConvertToMonotonic(openingTime) {
@@ -227,6 +227,14 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 		return VerdictPending
 	}
 	return verdict
+}
+
+// IsSealAwaited reports whether a header with timeUnixMillis would skip a slot and void a seal that can still reach the voters in time.
+// They would refuse it, so its coordinator waits for the opening of that slot.
+func (p *Payload) IsSealAwaited(timeUnixMillis int64) bool {
+	m := p.member
+	return m.Verifier.ComputeSlotStart(timeUnixMillis) > m.Verifier.ComputeNextSlotStart(m.Head.Header) &&
+		p.Seals.GetLowestDue() == nil && !p.Seals.isDueSealFinal() && !m.HasReached(m.ConvertToMonotonic(p.computeOpeningTime(timeUnixMillis)))
 }
 
 // checkOwnCopySeal decides on a seal that was invalid or pending in every copy of the proposal when that arrived.

@@ -107,14 +107,17 @@ type deadlines struct{ complaintAt, skipAt, slowAt, requestAt, repeatAt time.Dur
 func (l *Liar) computeDeadlines(round *roundView, header *protocol.Header) deadlines {
 	timeout, parameters := l.getPhaseTimeout(), l.view.verifier.MemberSet.Parameters
 	start := cmp.Or(round.anchoredAt, l.now.Monotonic)
-	releasedAt, roundEnd := round.preparedAt, start+4*local.ComputeDeclaredPhaseTimeout(parameters)
+	releasedAt, openDuration := round.preparedAt, round.preparedAt-start
 	if header != nil {
 		releasedAt = max(releasedAt, l.now.Monotonic+time.UnixMilli(header.TimeUnixMillis).Sub(time.Unix(0, l.now.UnixNanos)))
 		if round.number > header.ParentRound+1 {
-			start, roundEnd = start-min(timeout, l.view.scalePeriod(1.0/6)), 0
+			openDuration = local.Never
+		}
+		if header.Round == round.number && round.number > header.ParentRound+1 {
+			start -= min(timeout, l.view.scalePeriod(1.0/6))
 		}
 	}
-	repeatAt := max(releasedAt+timeout, min(roundEnd, releasedAt+timeout*5/2))
+	repeatAt := releasedAt + min(max(openDuration, timeout*7/4), timeout*5/2)
 	return deadlines{
 		// The skip votes follow the complaints after the shortest trip between two regions.
 		complaintAt: start + 2*timeout, skipAt: start + 3*timeout + l.view.maxDelay/2,

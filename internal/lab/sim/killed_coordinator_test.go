@@ -50,6 +50,23 @@ func TestKilledCoordinatorCostsNoSlotAtLongRoundTrip(t *testing.T) {
 	}
 }
 
+// A sync and a trip make the early anchors older than half the time bound.
+func TestRetryUsesEarlyAnchorsAtLongRoundTrip(t *testing.T) {
+	t.Parallel()
+	const syncDelay = 40 * time.Millisecond
+	s := New(newDistantScenario(1, 4, 220))
+	for _, m := range s.members {
+		m.minSyncDelay = syncDelay
+	}
+	s.runFor(10*time.Second - s.getLead() + 20*time.Millisecond)
+	s.getCoordinator().processes[0].pausedUntil = s.now + time.Hour
+	s.recordDisturbance(time.Hour)
+	runUntilSent(t, s, "skip certificate")
+	skippedAt := s.now
+	runUntilSent(t, s, "Proposal")
+	assert.Less(t, s.now-skippedAt, 2*syncDelay)
+}
+
 // The members in earlyMask lose the coordinator's link just before their round starts, and the others just after.
 func TestLinksLostOnBothSidesOfRoundStartCostNoSlot(t *testing.T) {
 	t.Parallel()

@@ -56,6 +56,16 @@ func TestSlownessThatAllMembersMeasureDeposesNoCoordinator(t *testing.T) {
 	}
 }
 
+// Each seed once had a repeat just before the commit certificate, which split the votes of the next round.
+func TestAbruptlyTripledRoundTripsCostNoSlot(t *testing.T) {
+	t.Parallel()
+	selected := paceCase{behaviour: "silence", packetLossRate: 0.01, burstRate: 0.005, roundTripFactor: 3}
+	for _, seed := range []uint64{10, 14, 18, 33, 47} {
+		report := selected.measureRun(t, selected.buildScenario(seed, 30), 12)
+		require.Equal(t, report.pairCount, report.servedCount, "seed=%d: %s", seed, report)
+	}
+}
+
 func TestKnownIssueRoundsFailBeyondCapacity(t *testing.T) {
 	t.Parallel()
 	// About one run in three has a failed round.
