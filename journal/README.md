@@ -18,6 +18,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One round on every host, and one version on every link](one-round-on-every-host.md)
 - [One measured timeout](measured-timeout.md)
 - [A slow member that the quorum abruptly needs](slow-quorum-member.md)
+- [The commit wait, and the retry after it](commit-wait.md)
 - [The early round](early-round.md)
 - [The seal hold at capacity](seal-hold.md)
 - [Recording a seal in the next header](early-seals.md)
