@@ -107,6 +107,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Commands and routes on small and large input](command-timings.md)
 - [What one round for all hosts, the evidence table and the switch cost](costs-after-24168be.md)
 - [Runs of 300 and 1,000 members, up to commit 24168be](figures-until-24168be.md)
+- [Figures of the commits after 24168be](figures-after-24168be.md)
 - [Checking "never early", and comparing with an old release](companion-figures.md)
 - [The simulator's CPU model and packet caps](simulator-calibration.md)
 - [The early round on separate machines](early-round-on-machines.md)

@@ -82,7 +82,7 @@ At 1,000 members, proofs met the promised 10 s in the one run with five members 
 A header convicts at most two members, so convicting 333 takes 84 s or more. In two runs with liars the test machines' clocks were stepped by over 250 ms, and further checks failed; one of them lacked proofs after 62 s.
 [journal/scale-under-attack.md](scale-under-attack.md) has every run with its commit.
 
-![Wait and CPU against the member count, healthy and under attack](../docs/images/scaling.svg)
+![Wait and CPU against the member count, healthy and under attack](scaling.svg)
 
 | Members | Healthy: wait p50 / p99, ms | CPU, mean / busiest | Under attack: wait p50 / p99, ms | Served | Last proof | CPU, mean / busiest | Most memory |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -1,4 +1,4 @@
-# Draws scaling.svg from the second table of "Scale under attack" in performance.md: gnuplot scaling.gnuplot
+# Draws scaling.svg from the second table of "Scale under attack" in figures-until-24168be.md: gnuplot scaling.gnuplot
 $figures << END
 # members; then p50 ms, p99 ms, mean CPU % and highest CPU %, healthy and under attack
 100 107 130 5.1 13.5 162 197 8.4 26.5
