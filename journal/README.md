@@ -126,6 +126,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An independent check of the promises](independent-check.md)
 - [An independent check of version 2 and the gateway](independent-check-version-2.md)
 - [An independent check of the tools, the changed tests and the last changes](independent-check-final.md)
+- [Every scenario, the earlier bugs, and an upgrade](every-scenario.md)
 - [Reviews by models that had not written the code](independent-review.md)
 - [Review of the tests that changed since 24168be](review-changed-tests.md)
 - [Review of the early round and its tests](review-early-round.md)
