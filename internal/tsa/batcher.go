@@ -3,6 +3,7 @@ package tsa
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ type StampFunction func(ctx context.Context, digests ...protocol.Hash) ([]*docum
 type batcher struct {
 	stampDigests func(digests []protocol.Hash) ([]*document.Receipt, error)
 	waiting      *semaphore.Weighted
+	// workers leaves a thread free for refusals, which would otherwise queue behind every signature.
+	workers *semaphore.Weighted
 
 	mutex sync.Mutex
 	// open is the batch that takes further digests, or nil.
@@ -45,23 +48,26 @@ func newBatcher(ctx context.Context, stampDigests StampFunction) *batcher {
 	return &batcher{
 		stampDigests: func(digests []protocol.Hash) ([]*document.Receipt, error) { return stampDigests(ctx, digests...) },
 		waiting:      semaphore.NewWeighted(maxWaitingCount),
+		workers:      semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
 	}
 }
 
-func (b *batcher) stampDigest(ctx context.Context, digest protocol.Hash) (*document.Receipt, error) {
+// stampDigest passes the receipt of digest to useReceipt. The request counts as waiting until stampDigest returns.
+func (b *batcher) stampDigest(ctx context.Context, digest protocol.Hash, useReceipt func(*document.Receipt)) error {
 	if !b.waiting.TryAcquire(1) {
-		return nil, errOverloaded
+		return errOverloaded
 	}
+	defer b.waiting.Release(1)
 	joined, index := b.joinBatch(digest)
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-joined.done:
+	if <-joined.done; joined.err != nil {
+		return joined.err
 	}
-	if joined.err != nil {
-		return nil, joined.err
+	if err := b.workers.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	return joined.receipts[index], nil
+	defer b.workers.Release(1)
+	useReceipt(joined.receipts[index])
+	return nil
 }
 
 func (b *batcher) joinBatch(digest protocol.Hash) (joined *batch, index int) {
@@ -83,6 +89,5 @@ func (b *batcher) submitBatch(submitted *batch) {
 	}
 	b.mutex.Unlock()
 	submitted.receipts, submitted.err = b.stampDigests(submitted.digests)
-	b.waiting.Release(int64(len(submitted.digests)))
 	close(submitted.done)
 }

@@ -95,15 +95,18 @@ func (server *authority) buildResponse(ctx context.Context, body []byte) respons
 		return newRefusal(timestamp.UnacceptedExtension, fmt.Errorf("extension=%s, expected none", request.Extensions[0].Id))
 	}
 	_, _ = rand.Read(subject.SerialNumber[:]) // It never fails.
-	receipt, err := server.batcher.stampDigest(ctx, subject.computeDigest())
+	var signed []byte
+	var signErr error
+	err = server.batcher.stampDigest(ctx, subject.computeDigest(), func(receipt *document.Receipt) {
+		signed, signErr = server.signer.signToken(&Token{subject, time.UnixMilli(receipt.TimeUnixMillis), getAccuracy(receipt), document.Encode(receipt)}, request)
+	})
 	if errors.Is(err, errOverloaded) || ctx.Err() != nil {
 		return newRefusal(timestamp.SystemFailure, errOverloaded)
 	} else if err != nil {
 		return server.reportFailure(timestamp.TimeNotAvailable, "no quorum certified the request", err)
 	}
-	signed, err := server.signer.signToken(&Token{subject, time.UnixMilli(receipt.TimeUnixMillis), getAccuracy(receipt), document.Encode(receipt)}, request)
-	if err != nil {
-		return server.reportFailure(timestamp.SystemFailure, "the authority's certificate cannot sign the token", err)
+	if signErr != nil {
+		return server.reportFailure(timestamp.SystemFailure, "the authority's certificate cannot sign the token", signErr)
 	}
 	return response{Token: asn1.RawValue{FullBytes: signed}}
 }

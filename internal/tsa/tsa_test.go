@@ -142,20 +142,24 @@ func TestBatcherCombinesDigestsAndRefusesPastItsLimit(t *testing.T) {
 			return buildReceipts(ctx, digests...)
 		})
 		var group sync.WaitGroup
+		canSign, ignoreReceipt := make(chan struct{}), func(*document.Receipt) {}
 		for index := range maxWaitingCount {
 			group.Go(func() {
 				digest := protocol.Hash{byte(index), byte(index >> 8)}
-				receipt, err := b.stampDigest(t.Context(), digest)
-				assert.True(t, err == nil && receipt.CoversDigest(digest))
+				assert.NoError(t, b.stampDigest(t.Context(), digest, func(receipt *document.Receipt) {
+					<-canSign
+					assert.True(t, receipt.CoversDigest(digest))
+				}))
 			})
 		}
 		synctest.Wait()
-		_, err := b.stampDigest(t.Context(), protocol.Hash{})
-		require.ErrorIs(t, err, errOverloaded)
+		require.ErrorIs(t, b.stampDigest(t.Context(), protocol.Hash{}, ignoreReceipt), errOverloaded)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, b.stampDigest(t.Context(), protocol.Hash{}, ignoreReceipt), errOverloaded, "the requests wait for their signatures")
+		close(canSign)
 		group.Wait()
 		assert.EqualValues(t, maxWaitingCount/document.MaxDigestCount, callCount.Load())
-		_, err = b.stampDigest(t.Context(), protocol.Hash{})
-		require.NoError(t, err)
+		require.NoError(t, b.stampDigest(t.Context(), protocol.Hash{}, ignoreReceipt))
 	})
 }
 
