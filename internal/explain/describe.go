@@ -24,6 +24,7 @@ var stepDescriptions = map[Step]string{
 var causeDescriptions = map[Cause]string{
 	CauseUnlinked:     "had no link",
 	CauseUnresponsive: "did not answer during the stall",
+	CauseImpaired:     "reported a fault of their own, such as a slow disk or a wrong clock",
 	CauseNotVoting:    "had a link but did not vote",
 	CauseNoAnchor:     "sent the coordinator no anchor",
 }
@@ -104,7 +105,7 @@ func (explanation *Explanation) describeRound(round *Round) string {
 func (explanation *Explanation) describeMissing() (lines []Line) {
 	confirmedCount := 0
 	for _, label := range []string{"missing", "unconfirmed"} {
-		for _, cause := range []Cause{CauseUnlinked, CauseUnresponsive, CauseNotVoting, CauseNoAnchor} {
+		for _, cause := range []Cause{CauseUnlinked, CauseUnresponsive, CauseImpaired, CauseNotVoting, CauseNoAnchor} {
 			var names []string
 			witnessCount := explanation.TraceCount
 			for _, entry := range explanation.Missing {

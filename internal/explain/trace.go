@@ -39,6 +39,7 @@ type Cause string
 const (
 	CauseUnlinked     Cause = "unlinked"
 	CauseUnresponsive Cause = "unresponsive"
+	CauseImpaired     Cause = "impaired"
 	CauseNotVoting    Cause = "not_voting"
 	CauseNoAnchor     Cause = "no_anchor"
 )

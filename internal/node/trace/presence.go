@@ -77,7 +77,7 @@ func (p *presence) observeMessage(from protocol.MemberID, message *wire.Message)
 	case *wire.HealthReport:
 		if p.answerDeadlines[from] != 0 {
 			if p.checkDeadlineLocked(now, from); !body.CanVote {
-				p.markMissingLocked(from, explain.CauseNotVoting)
+				p.markMissingLocked(from, explain.CauseImpaired)
 			}
 			p.answerDeadlines[from] = 0
 		}

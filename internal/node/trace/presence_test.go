@@ -30,6 +30,6 @@ func TestStallPollAsksEachPeerOnceAndClassifiesIt(t *testing.T) {
 	p.observeMessage(5, &wire.Message{Body: &wire.HealthReport{CanVote: true}})
 	p.pollMembers(now, set)
 	require.Equal(t, []protocol.MemberID{2, 3, 4, 5, 6}, asked)
-	expected := map[explain.Cause][]protocol.MemberID{explain.CauseUnlinked: {1}, explain.CauseNotVoting: {2, 3}, explain.CauseUnresponsive: {5, 6}}
+	expected := map[explain.Cause][]protocol.MemberID{explain.CauseUnlinked: {1}, explain.CauseNotVoting: {2}, explain.CauseImpaired: {3}, explain.CauseUnresponsive: {5, 6}}
 	require.Equal(t, expected, p.listMissing(set))
 }
