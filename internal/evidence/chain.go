@@ -93,6 +93,15 @@ func (chain *chainView) addHeader(header *protocol.Header) {
 	}
 }
 
+// evictStored bounds stored. It precedes each insertion.
+func (chain *chainView) evictStored() {
+	if len(chain.stored) >= maxCachedSubjectCount {
+		maps.DeleteFunc(chain.stored, func(cached subject, held []*record) bool {
+			return len(held) == 0 || !chain.isWithin(cached, recentDistance)
+		})
+	}
+}
+
 // readStored returns the certificates that the archive has for s.
 func (chain *chainView) readStored(s subject) []*record {
 	records, isCached := chain.stored[s]
@@ -100,11 +109,7 @@ func (chain *chainView) readStored(s subject) []*record {
 	if isCached || !s.kind.IsVote() || chain.round > 0 && chain.computeDistance(s) > 0 {
 		return records
 	}
-	if len(chain.stored) >= maxCachedSubjectCount {
-		maps.DeleteFunc(chain.stored, func(cached subject, held []*record) bool {
-			return len(held) == 0 || !chain.isWithin(cached, recentDistance)
-		})
-	}
+	chain.evictStored()
 	chain.scheduler.cost += readCost
 	verifier := chain.config.Trust.GetVerifier(s.setNumber)
 	for _, certificate := range chain.config.ReadCertificates(s.setNumber, s.number) {

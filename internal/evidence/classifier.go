@@ -167,6 +167,7 @@ func (c *classifier) addCertificate(certificate *protocol.SignedStatement) {
 		return
 	}
 	if s.number > chain.round {
+		chain.evictStored()
 		chain.stored[s] = chain.readStored(s)
 		chain.round = s.number
 	}

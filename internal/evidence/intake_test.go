@@ -176,6 +176,12 @@ func TestIndexesDoNotGrowWithRounds(t *testing.T) {
 	require.Less(t, c.nodes[0].CountSubjects(), 1200)
 }
 
+func TestIndexesDoNotGrowWithHealthyRounds(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	c.runHealthyRounds(2500, c.nodes)
+	require.Less(t, c.nodes[0].CountSubjects(), 1200)
+}
+
 func TestInvalidCitedSealsCountAgainstTheRateOfTheirSender(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
 	c.recordSeal(1, nil, c.nodes...)
