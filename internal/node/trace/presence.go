@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	maxRequestsPerTick   = 64
 	maxRequestsPerSecond = 4
 	maxRequestBurst      = 384
+	// longStallDuration exempts a stall from the last two limits, which earlier short stalls can exhaust.
+	longStallDuration = 3 * time.Second
 	// minAnswerTimeout is extended by the member set's longest round trip.
 	minAnswerTimeout = 300 * time.Millisecond
 )
@@ -30,6 +33,8 @@ type presence struct {
 	// anchoredAt holds the monotonic time of each member's latest anchor.
 	anchoredAt map[protocol.MemberID]time.Duration
 	polledAt   time.Duration
+	// stalledAt is the monotonic time of the first poll for the open batch, or 0.
+	stalledAt time.Duration
 	// answerDeadlines holds a monotonic time for each member that was asked, or 0 once it has answered.
 	answerDeadlines map[protocol.MemberID]time.Duration
 	// causes holds the first cause that was found for each missing member.
@@ -96,7 +101,7 @@ func (p *presence) pollMembers(now protocol.Instant, set *protocol.MemberSet) {
 			p.markMissingLocked(id, explain.CauseUnlinked)
 		case isAsked:
 			p.checkDeadlineLocked(now.Monotonic, id)
-		case mayAsk && len(recipients) < maxRequestsPerTick && p.limiter.AllowN(time.Unix(0, int64(now.Monotonic)), 1):
+		case mayAsk && len(recipients) < maxRequestsPerTick && p.takeRequestTokenLocked(now.Monotonic):
 			p.answerDeadlines[id] = now.Monotonic + minAnswerTimeout + set.Parameters.GetMaxRoundTrip()
 			p.polledAt, recipients = now.Monotonic, append(recipients, id)
 		}
@@ -105,6 +110,11 @@ func (p *presence) pollMembers(now protocol.Instant, set *protocol.MemberSet) {
 	if len(recipients) > 0 {
 		p.config.SendMessage(&wire.Message{Body: new(wire.HealthRequest)}, recipients...)
 	}
+}
+
+func (p *presence) takeRequestTokenLocked(now time.Duration) bool {
+	p.stalledAt = cmp.Or(p.stalledAt, now)
+	return p.limiter.AllowN(time.Unix(0, int64(now)), 1) || now-p.stalledAt >= longStallDuration
 }
 
 // checkAnchors runs at the coordinator of a batch that opened after the monotonic time openedAt.
@@ -151,4 +161,5 @@ func (p *presence) forgetBatch() {
 	defer p.mutex.Unlock()
 	clear(p.answerDeadlines)
 	clear(p.causes)
+	p.stalledAt = 0
 }
