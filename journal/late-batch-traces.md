@@ -13,4 +13,12 @@ The loop now queues about eight events a round, and another goroutine builds and
 
 The late step is the longest gap between two events. The first version blamed the retry's anchor for a paused coordinator, because that anchor is sent ahead and splits the gap. Only the first round's anchor counts now.
 
-With 31 processes on 3 cores, `explain` took 0.08 to 0.18 s for 1 or 31 nodes, in four single runs. It is not timed at 300 members, and the tracer's cost to the round is not measured.
+Three answers misled in runs from a release:
+
+| Case | Answer | Change |
+| --- | --- | --- |
+| A shared disk with syncs of over 1 s | 31 members "did not vote" | The cause `impaired`, for a member that reports its own fault. |
+| 101 of 300 paused for 5 s, soon after the start | "none reported" | Earlier late batches had apparently used up the requests. After 3 s a stall now ignores that limit, and a pause of 7 s named all 101. |
+| Batch 1 of a devnet | a coordinator that was slow since 1970 | Batch 1 has no late step. |
+
+The tracer's cost to the round is not measured.

@@ -13,6 +13,20 @@ Both are pinned to versions that build with Go 1.26.
 
 The project has no enterprise number. An identifier under 2.25 has a 128-bit component, which `encoding/asn1` refuses, so the UUID is split under Microsoft's arc.
 
+### Overload
+
+A request stopped counting against the limit of 8,192 once it had its receipt, so signatures queued without a bound. With a slow key they starved the calls to the node,
+which timed out as "no quorum". Now a request counts until it is signed, and one thread signs nothing. `BenchmarkRequestRates` on four cores, alternating:
+
+| Key and requests a second | Before | After |
+| --- | --- | --- |
+| RSA-3072, 4,000: refusals, p50 / p99, two runs on a busy host | 6.4 / 16.0 s; 3.2 / 13.8 s | 4 / 157 ms; 1 / 76 ms |
+| the same: tokens of 32,000 | 13,164; 16,387 | 11,332; 13,687 |
+| P-256, 12,000: refusals, p99, three runs on an idle host | 222, 109, 39 ms | 114, 149, 152 ms |
+| P-256, 24,000: refusals, p99 | 413, 304, 491 ms | 302, 1,349, 853 ms |
+
+With P-256 it gains nothing, and two runs at 24,000 were worse. There the generator's 12,000 connections are nearly all busy, and the wait for a free one counts.
+
 ## Directories of bundles
 
 | Option | Result |
