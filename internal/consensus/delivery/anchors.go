@@ -3,12 +3,16 @@ package delivery
 import (
 	"slices"
 
+	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/wire"
 )
 
-// minBundlingMemberCount is the size from which anchors go through the collectors. A bundle takes the TLS link, where a loss costs
-// a round trip, so a coordinator that can afford each member's datagrams gets those. See journal/group-collectors.md.
-const minBundlingMemberCount = 3*maxSiteGroupSize + 1
+// minLargeSetSize is the size from which one node cannot afford several frames for each member in a slot. Anchors then go through the
+// collectors. A bundle takes the TLS link, where a loss costs a round trip, so a smaller set sends datagrams. See journal/group-collectors.md.
+const minLargeSetSize = 3*maxSiteGroupSize + 1
+
+// IsLargeSet reports whether the member set of m has at least minLargeSetSize members.
+func IsLargeSet(m *local.Member) bool { return len(m.Members) >= minLargeSetSize }
 
 // anchorRoute takes a member's anchors to the coordinator if the collectors of some group fail.
 type anchorRoute struct {
@@ -20,7 +24,7 @@ type anchorRoute struct {
 
 // BundlesAnchors reports whether the collectors of this member's group pass its anchors to the coordinator.
 func (t *Topology) BundlesAnchors() bool {
-	return t.HasGroups() && t.groups.hasSite(t.group) && len(t.member.Members) >= minBundlingMemberCount
+	return t.HasGroups() && t.groups.hasSite(t.group) && IsLargeSet(t.member)
 }
 
 // SendAnchor sends an anchor of the current round until isSuperseded. Only a batch's first attempt uses the collectors.
