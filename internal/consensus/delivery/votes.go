@@ -14,6 +14,8 @@ const (
 	overdueLead = 30 * time.Millisecond
 	// A member whose collectors have failed it bypasses them for minDirectLength periods, and four times as long after each further failure.
 	minDirectLength = 32
+	// A late proposal does not show who has failed. So anchors begin with minAnchorDirectLength, and return to it after minDirectLength periods without one.
+	minAnchorDirectLength = 2
 	// directRoundCount is for how many rounds after a direct vote the coordinator serves its sender directly.
 	directRoundCount = 2
 )
@@ -51,11 +53,11 @@ type bypass struct {
 	epochStart                uint64
 }
 
-func (state *bypass) bypassCollectors(m *local.Member) {
+func (state *bypass) bypassCollectors(m *local.Member, minPeriodCount float64) {
 	if state.epochStart != m.Child.EpochStart {
 		state.epochStart, state.directLength = m.Child.EpochStart, 0
 	}
-	state.directLength = min(max(4*state.directLength, m.ScalePeriod(minDirectLength)), m.ScalePeriod(float64(m.GetParameters().EpochLength)))
+	state.directLength = min(max(4*state.directLength, m.ScalePeriod(minPeriodCount)), m.ScalePeriod(float64(m.GetParameters().EpochLength)))
 	state.directUntil = m.Now.Monotonic + state.directLength
 }
 
@@ -99,14 +101,17 @@ func (t *Topology) SendFallbacks() {
 		t.fallback.directUntil = max(t.fallback.directUntil, t.member.Now.Monotonic+t.member.ScalePeriod(1))
 	}
 	if t.anchors.deferred.sendIfDue(t.sender) && !t.anchors.hasProposal() {
-		t.anchors.bypassCollectors(t.member)
+		if t.member.Now.Monotonic > t.anchors.directUntil+t.member.ScalePeriod(minDirectLength) {
+			t.anchors.directLength = 0
+		}
+		t.anchors.bypassCollectors(t.member, minAnchorDirectLength)
 	}
 }
 
 // NoteCertificate takes the source of each new certificate. A slow round also causes a fallback, but then the collectors deliver first.
 func (t *Topology) NoteCertificate(source *local.Peer, statement *protocol.Statement) {
 	if *statement == t.fallback.sent && source.ID == t.member.GetCoordinator(statement.Round) {
-		t.fallback.bypassCollectors(t.member)
+		t.fallback.bypassCollectors(t.member, minDirectLength)
 	}
 }
 
