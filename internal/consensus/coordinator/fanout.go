@@ -36,6 +36,12 @@ func (proposal *ownProposal) buildCopy(peer *local.Peer) *wire.Proposal {
 	return &individual
 }
 
+// hasUnsignedParts reports whether the copy of peer has a stamp path or evidence, which collectors do not forward.
+func (proposal *ownProposal) hasUnsignedParts(peer *local.Peer) bool {
+	_, hasRoot := proposal.leafIndexes[peer]
+	return hasRoot || len(proposal.message.Evidence) > 0
+}
+
 // SendProposal sends a signed proposal.
 func (c *Coordinator) SendProposal(signed signer.Signed) {
 	m, proposal := c.member, c.proposal
@@ -56,8 +62,7 @@ func (c *Coordinator) SendProposal(signed signer.Signed) {
 	}
 	// A collector's copy has neither a stamp path nor evidence.
 	c.sendCopies(append([]*local.Peer{m.Self}, local.FilterPeers(proposal.voters, func(peer *local.Peer) bool {
-		_, hasRoot := proposal.leafIndexes[peer]
-		return hasRoot || len(proposal.message.Evidence) > 0 || c.topology.IsServedDirectly(peer)
+		return proposal.hasUnsignedParts(peer) || c.topology.IsServedDirectly(peer)
 	})...))
 	// One burst on this member's uplink can take every copy, and retransmitted anchors would show that only a round trip later.
 	isSuperseded := func() bool {
@@ -87,11 +92,16 @@ func (c *Coordinator) HandleNewLink(peer *local.Peer) {
 	}
 }
 
+// isCopyOnStream reports whether TCP will deliver the copy of peer in a large set. A further one would only lengthen the queue that delays it.
+func (c *Coordinator) isCopyOnStream(peer *local.Peer) bool {
+	return delivery.IsLargeSet(c.member) && c.proposal.compact != nil && c.proposal.hasUnsignedParts(peer)
+}
+
 // AnswerRequest sends the proposal for batch in round again to a member that asks for it or retransmits its anchor. It reports whether there is one.
 func (c *Coordinator) AnswerRequest(sender *local.Peer, batch, round uint64) bool {
 	proposal := c.proposal
 	isHeld := proposal != nil && proposal.message.Statement.Round == round && proposal.message.Header.Batch == batch
-	if isHeld && c.topology.AdmitAnswer(sender, delivery.AnswerProposal, proposal.sentAt) {
+	if isHeld && !c.isCopyOnStream(sender) && c.topology.AdmitAnswer(sender, delivery.AnswerProposal, proposal.sentAt) {
 		if c.topology.SendAnswer(sender, delivery.AnswerProposal, proposal.sentAt, proposal.buildCopy(sender)); proposal.compact != nil {
 			c.sender.SendAgain(proposal.compact, sender)
 		}
