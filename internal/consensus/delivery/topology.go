@@ -209,6 +209,15 @@ func (t *Topology) ListSkipRecipients(retryCount int) []*local.Peer {
 	return t.appendCollectors(recipients)
 }
 
+// ListFirstSkipRecipients returns those of ListSkipRecipients(0) that get the first copy of vote.
+// In a large set the successors learn of a skip from their collectors, and get the votes only on a retry.
+func (t *Topology) ListFirstSkipRecipients(vote *wire.Vote) []*local.Peer {
+	if recipients := t.appendCollectors([]*local.Peer{t.member.GetCoordinatorPeer()}); vote.Statement.Type == protocol.TypeSkip && t.BundlesAnchors() && len(recipients) > 1 {
+		return recipients
+	}
+	return t.ListSkipRecipients(0)
+}
+
 // ListComplaintRecipients adds another member in each round. A slow coordinator keeps its successors, which may all be Byzantine.
 func (t *Topology) ListComplaintRecipients() []*local.Peer {
 	m, recipients := t.member, t.ListSkipRecipients(0)

@@ -135,7 +135,7 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 	case message.Batch != m.Child.Batch:
 	case message.Round == m.Round+1:
 		expiresAt := m.Now.Monotonic + m.GetEarlyAnchorLifetime()
-		v.sender.SendUntil(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt }, message, coordinator)
+		v.sender.SendUntil(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt || delivery.IsLargeSet(m) }, message, coordinator)
 	case message.Round == m.Round && current.Anchor == nil && v.mayAnchor():
 		current.Anchor = &message.Anchor
 		// Only the coordinator's own copy has this member's stamp path, which is of use until shortly after the round.
@@ -192,7 +192,7 @@ func (v *Voter) sendVote(vote *wire.Vote) {
 		v.topology.SendVote(func() bool { return isSuperseded() || m.Round > round+1 }, vote)
 	case round == m.Round && v.votes.logged[vote.Statement.Type] == nil:
 		v.votes.logged[vote.Statement.Type] = vote
-		v.sender.SendUntil(isSuperseded, vote, v.topology.ListSkipRecipients(0)...)
+		v.sender.SendUntil(isSuperseded, vote, v.topology.ListFirstSkipRecipients(vote)...)
 	}
 }
 
@@ -235,11 +235,15 @@ func (v *Voter) requestOrRepeatVote(voteType protocol.StatementType, retryNumber
 		return
 	}
 	// The first recipients get retransmissions anyway.
-	first := local.FilterPeers(v.topology.ListSkipRecipients(0), v.sender.UsesDatagrams)
+	first := local.FilterPeers(v.topology.ListFirstSkipRecipients(vote), v.sender.UsesDatagrams)
 	isUncovered := func(peer *local.Peer) bool {
 		return !slices.Contains(first, peer) || retryNumber > maxRetransmittedSkipNumber
 	}
-	v.sender.SendOnce(vote, local.FilterPeers(v.topology.ListSkipRecipients(max(0, retryNumber-2)), isUncovered)...)
+	recipients := v.topology.ListFirstSkipRecipients(vote)
+	if retryNumber > 2 {
+		recipients = v.topology.ListSkipRecipients(retryNumber - 2)
+	}
+	v.sender.SendOnce(vote, local.FilterPeers(recipients, isUncovered)...)
 }
 
 // RequestComplaint complains of the current round.
