@@ -12,6 +12,12 @@ func (p *process) hasExpelled(id protocol.MemberID) bool {
 	return p.isHonest() && p.admission.IsExpelled(p.simulation.now-p.startedAt, id)
 }
 
+// isLinkClosedByExpulsion reports whether p has no link to member id because either has expelled the other. The transport then sends no packet.
+func (p *process) isLinkClosedByExpulsion(id protocol.MemberID) bool {
+	others := p.simulation.members[id].processes
+	return p.linkStates[id].processCount == 0 && (p.hasExpelled(id) || len(others) == 1 && others[0].hasExpelled(p.id))
+}
+
 // enforceExpulsion reports whether member id is expelled, and if so closes its link.
 func (p *process) enforceExpulsion(id protocol.MemberID) bool {
 	if !p.hasExpelled(id) {

@@ -162,7 +162,7 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, del
 	for _, id := range receivers {
 		path := s.getPath(p.id, id)
 		isDatagram := delivery != wire.DeliveryStream && path.HasDatagrams && len(frame) <= wire.MaxDatagramSize
-		if id == p.id || delivery == wire.DeliveryRetransmission && !isDatagram {
+		if id == p.id || delivery == wire.DeliveryRetransmission && !isDatagram || p.isLinkClosedByExpulsion(id) {
 			continue
 		}
 		recipientCount++
@@ -208,7 +208,7 @@ func (p *process) sendCopy(receiver *process, sent *transmission) {
 // handleArrival with each process that reads them. Only partitions filter them.
 func (p *process) transmitOpaque(to protocol.MemberID, size int, handleArrival func(receiver *process)) {
 	s := p.simulation
-	if s.isPartitioned(p.id, to) {
+	if s.isPartitioned(p.id, to) || p.isLinkClosedByExpulsion(to) {
 		return
 	}
 	for _, receiver := range s.members[to].processes {
