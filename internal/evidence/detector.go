@@ -62,11 +62,14 @@ func (d *detector) findConflicts(verifier *protocol.Verifier, statement *protoco
 	relayed := held.selectSigner(relayedSigners)
 	d.scheduler.cost += time.Duration(len(relayed)) * entryCost
 	candidates := slices.Concat(d.chain.readStored(s), held.selectSigner(noSigner), relayed)
-	for index := range signers.IterateIndexes() {
-		d.scheduler.cost += signerCost
-		candidates = append(candidates, held.selectSigner(index)...)
+	d.scheduler.cost += time.Duration(signers.CountMembers()) * signerCost
+	conflicts := slices.DeleteFunc(candidates, func(r *record) bool { return !d.proofs.provesConflict(r, statement, signers) })
+	for _, r := range held.selectCandidates(signers) {
+		if d.proofs.provesConflict(r, statement, signers) {
+			conflicts = append(conflicts, r)
+		}
 	}
-	return slices.DeleteFunc(candidates, func(r *record) bool { return !d.proofs.provesConflict(r, statement, signers) })
+	return conflicts
 }
 
 // provesConflict reports whether r and the signatures of signers for statement would newly prove a member faulty.

@@ -48,6 +48,20 @@ func (records subjectRecords) selectSigner(signerIndex int) []*record {
 	return records[start:end]
 }
 
+// selectCandidates returns, in order, at least the records of signers. A claim can list every member, and one
+// pass over all records is then far cheaper than a search for each signer.
+func (records subjectRecords) selectCandidates(signers protocol.Bitmap) (candidates []*record) {
+	const recordsPerSearch = 8
+	if len(records) <= recordsPerSearch*signers.CountMembers() {
+		start, _ := records.findRange(0)
+		return records[start:]
+	}
+	for index := range signers.IterateIndexes() {
+		candidates = append(candidates, records.selectSigner(index)...)
+	}
+	return candidates
+}
+
 // store holds all records in the table. It caches whole subjects, and writes their changes back in flushChanges.
 //
 // A record that has left memory may still wait for a check. A later read then yields a second object with its sequence.
