@@ -3,6 +3,7 @@ package voter
 import (
 	"slices"
 
+	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -14,7 +15,12 @@ const rotatingRecipientCount = 16
 // vote log abstains only after it has received a quorum of abstentions, and the round may need it.
 func (v *Voter) rotateAbstention(abstentionNumber int) {
 	m, vote := v.member, v.votes.logged[protocol.TypeAbstain]
-	if vote == nil || abstentionNumber <= maxRetransmittedSkipNumber || !m.HasLinkedQuorum {
+	delayCount := maxRetransmittedSkipNumber
+	if delivery.IsLargeSet(m) {
+		// Each recipient sends its claim to every member, which would prolong a stall that overload has caused. This at most doubles the rotation's time.
+		delayCount += len(m.Others) / rotatingRecipientCount
+	}
+	if vote == nil || abstentionNumber <= delayCount || !m.HasLinkedQuorum {
 		return
 	}
 	var recipients []*local.Peer
