@@ -133,9 +133,12 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 		v.votes.chained = &result
 		v.sender.SendUntil(func() bool { return v.attempt != current }, message, m.GetPeer(m.Order.GetCoordinator(message.Batch, message.Round)))
 	case message.Batch != m.Child.Batch:
+	case message.Round == m.Round+1 && delivery.IsLargeSet(m):
+		// The anchor of the round itself repairs a loss.
+		v.sender.SendOnce(message, coordinator)
 	case message.Round == m.Round+1:
 		expiresAt := m.Now.Monotonic + m.GetEarlyAnchorLifetime()
-		v.sender.SendUntil(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt || delivery.IsLargeSet(m) }, message, coordinator)
+		v.sender.SendUntil(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt }, message, coordinator)
 	case message.Round == m.Round && current.Anchor == nil && v.mayAnchor():
 		current.Anchor = &message.Anchor
 		// Only the coordinator's own copy has this member's stamp path, which is of use until shortly after the round.

@@ -184,6 +184,62 @@ func TestAnchorsReachCoordinatorPastLyingCollectors(t *testing.T) {
 	require.Positive(t, counts["Anchor"])
 }
 
+// Starting this many members is most of the cost, so the steps share one simulation.
+func TestLargeSetBoundsFramesOfSingleNodes(t *testing.T) {
+	t.Parallel()
+	scenario := newGroupedScenario(8)
+	scenario.MemberCount = 385
+	s := startWithLyingCollectors(t, scenario, 1)
+	type copyKey struct {
+		from, to protocol.MemberID
+		batch    uint64
+	}
+	var isDropped func(from, to protocol.MemberID, body wire.Body) bool
+	coordinator, collectors, counts, isAnnounced := s.getHead().Coordinator, listCollectors(s), make(map[string]int), make(map[copyKey]bool)
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		switch body := message.Body.(type) {
+		case *wire.Ticket:
+			if key := (copyKey{from, to, body.Batch}); isAnnounced[key] {
+				counts["repeated ticket"]++
+			} else {
+				isAnnounced[key] = true
+			}
+		case *wire.Anchor, *wire.Vote:
+			if !slices.Contains(collectors, s.members[to]) {
+				counts[fmt.Sprintf("%s to coordinator=%t", getMessageKind(message), to == coordinator)]++
+			}
+		}
+		return isDropped != nil && isDropped(from, to, message.Body)
+	}})
+	require.Zero(t, measureService(t, s, 2).missCount)
+	require.Positive(t, counts["repeated ticket"])
+	require.Less(t, counts["repeated ticket"], len(isAnnounced)/4)
+
+	// One late proposal diverts the anchors for a few slots.
+	isDropped = func(_, _ protocol.MemberID, body wire.Body) bool {
+		_, isBundle := body.(*wire.AnchorBundle)
+		return isBundle
+	}
+	require.True(t, s.runUntil(2*s.getPeriod(), func() bool { return counts["Anchor to coordinator=true"] > 0 }))
+	isDropped = nil
+	s.runFor(4 * s.getPeriod())
+	clear(counts)
+	require.Zero(t, measureService(t, s, 2).missCount)
+	require.Zero(t, counts["Anchor to coordinator=true"])
+
+	// The successors get skip votes only if the sums do not end the failed round.
+	for _, areSumsDropped := range []bool{false, true} {
+		isDropped = func(from, _ protocol.MemberID, body wire.Body) bool {
+			_, isSum := body.(*wire.GroupSum)
+			return from == coordinator || isSum && areSumsDropped
+		}
+		require.True(t, s.runUntil(8*s.getPeriod(), func() bool { return s.getHead().Coordinator != coordinator }))
+		require.Equal(t, areSumsDropped, counts["skip vote to coordinator=false"] > 0)
+		coordinator = s.getHead().Coordinator
+	}
+	requireNoViolation(t, s)
+}
+
 func TestGroupedSeeds(t *testing.T) {
 	for seed := range selectScale[uint64](8, 400) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
