@@ -104,6 +104,7 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		}
 	case *wire.RepeatRequest:
 		e.sender.HandleRepeatRequest(sender)
+		e.payload.Tickets.HandleRepeatRequest(sender)
 	case *wire.Complaint:
 		if !e.collector.HandleComplaint(sender, body) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)

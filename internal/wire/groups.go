@@ -17,6 +17,7 @@ func (m *GroupSum) Transcode(c *codec.Codec) {
 }
 
 // RepeatRequest asks a member of the sender's group, whose vote or anchor is missing, for another copy of each message that awaits the sender's answer.
+// It also tells an announcer that the sender has missed the first copy of its [Ticket].
 type RepeatRequest struct{}
 
 // Transcode implements [codec.Value].

@@ -15,6 +15,8 @@ type Ticket struct {
 	// knows a lower ticket need not verify Proof.
 	Prefix uint64
 	Proof  protocol.TicketProof
+	// IsSampled marks a further copy that goes only to a sample. A receiver that lacked the ticket answers with a [RepeatRequest].
+	IsSampled bool
 }
 
 // Transcode implements [codec.Value].
@@ -22,6 +24,7 @@ func (m *Ticket) Transcode(c *codec.Codec) {
 	c.Uint64(&m.Batch)
 	c.Uint64(&m.Prefix)
 	m.Proof.Transcode(c)
+	c.Bool(&m.IsSampled)
 }
 
 // Anchor carries the sender's anchor to the coordinator.

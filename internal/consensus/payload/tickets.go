@@ -25,7 +25,6 @@ const (
 	announcementWindow    = 0.2
 	announcementSpacing   = 0.08
 	announcementCopyCount = 3
-	repeatSampleSize      = 32
 )
 
 // sealHold, in periods, is the least time from a batch's certificate to anchoring the second batch after it,
@@ -61,6 +60,7 @@ type election struct {
 	isDrawn      bool
 	copyCount    int
 	nextCopyAt   time.Duration
+	sample       repeatSample
 }
 
 // earlyTicket is an announcement that overtook the certificate that opens its election.
@@ -178,7 +178,9 @@ func (t *Tickets) HandleTicket(sender *local.Peer, setNumber uint32, message *wi
 	}
 	current.announcers.Add(sender.Index)
 	if verified := t.verifyClaim(current, protocol.TicketClaim{Member: sender.ID, Proof: message.Proof}); verified != nil && verified.GetPrefix() == message.Prefix {
-		current.addTicket(verified)
+		if current.addTicket(verified); message.IsSampled {
+			t.sender.SendAgain(new(wire.RepeatRequest), sender)
+		}
 	} else {
 		m.MarkOffender(sender)
 	}
@@ -235,24 +237,11 @@ func (t *Tickets) announceTicket(batch uint64, windowStart time.Duration) (isDra
 		// in the expected rank, the fewest other tickets are announced while the lowest is still on its way.
 		windowShare := 1 - math.Exp(-announcerCount*float64(prefix)/float64(limit)/2)
 		if prefix <= limit && m.HasReached(max(current.nextCopyAt, windowStart+m.ScalePeriod(announcementWindow*windowShare))) {
-			if message := (&wire.Ticket{Batch: batch, Prefix: prefix, Proof: current.own.GetClaim().Proof}); current.copyCount == 0 {
-				t.sender.SendOnce(message, m.Others...)
-			} else {
-				t.sender.SendAgain(message, t.listRepeatRecipients()...)
-			}
+			t.sendCopy(current)
 			current.copyCount, current.nextCopyAt = current.copyCount+1, m.ScheduleAfter(m.ScalePeriod(announcementSpacing)+m.GetCongestionDelay())
 		}
 	}
 	return false
-}
-
-// listRepeatRecipients returns the recipients of an announcement's further copies. The first copy goes to everyone, which binds a faulty
-// coordinator. If a burst of loss takes it, an honest coordinator needs only one anchor that cites the ticket, so a large set repeats to a sample.
-func (t *Tickets) listRepeatRecipients() []*local.Peer {
-	if !delivery.IsLargeSet(t.member) {
-		return t.member.Others
-	}
-	return t.member.SamplePeers(repeatSampleSize, (*local.Peer).IsMember)
 }
 
 // RepeatAnnouncement announces the lowest ticket again, in case links were down. Otherwise

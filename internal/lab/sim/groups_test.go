@@ -195,14 +195,13 @@ func TestLargeSetBoundsFramesOfSingleNodes(t *testing.T) {
 		batch    uint64
 	}
 	var isDropped func(from, to protocol.MemberID, body wire.Body) bool
-	coordinator, collectors, counts, isAnnounced := s.getHead().Coordinator, listCollectors(s), make(map[string]int), make(map[copyKey]bool)
+	coordinator, collectors, counts, copyCounts := s.getHead().Coordinator, listCollectors(s), make(map[string]int), make(map[copyKey]int)
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 		switch body := message.Body.(type) {
 		case *wire.Ticket:
-			if key := (copyKey{from, to, body.Batch}); isAnnounced[key] {
+			key := copyKey{from, to, body.Batch}
+			if copyCounts[key]++; copyCounts[key] > 1 {
 				counts["repeated ticket"]++
-			} else {
-				isAnnounced[key] = true
 			}
 		case *wire.Anchor, *wire.Vote:
 			if !slices.Contains(collectors, s.members[to]) {
@@ -213,7 +212,19 @@ func TestLargeSetBoundsFramesOfSingleNodes(t *testing.T) {
 	}})
 	require.Zero(t, measureService(t, s, 2).missCount)
 	require.Positive(t, counts["repeated ticket"])
-	require.Less(t, counts["repeated ticket"], len(isAnnounced)/4)
+	require.Less(t, counts["repeated ticket"], len(copyCounts)/4)
+
+	// The sample reports a first copy that is lost, and nearly everyone gets another before the batch opens.
+	batch, isReached := s.getHead().Batch+3, make(map[protocol.MemberID]bool)
+	isDropped = func(from, to protocol.MemberID, body wire.Body) bool {
+		ticket, isTicket := body.(*wire.Ticket)
+		if isTicket && ticket.Batch == batch && copyCounts[copyKey{from, to, batch}] > 1 && s.now < s.oracle.convertTime(s.getHead().TimeUnixMillis)+time.Duration(batch-s.getHead().Batch)*s.getPeriod()-scenario.Parameters.GetRoundLead() {
+			isReached[to] = true
+		}
+		return isTicket && ticket.Batch == batch && copyCounts[copyKey{from, to, batch}] == 1
+	}
+	require.True(t, s.runUntil(4*s.getPeriod(), func() bool { return s.getHead().Batch == batch }))
+	require.GreaterOrEqual(t, len(isReached), s.verifier.QuorumSize)
 
 	// One late proposal diverts the anchors for a few slots.
 	isDropped = func(_, _ protocol.MemberID, body wire.Body) bool {
