@@ -110,7 +110,7 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)
 		}
 	case *wire.Anchor:
-		if e.coordinator.HandleAnchor(sender, body, message.Progress.Round); !e.coordinator.AnswerRequest(sender, body.Batch, body.Round) {
+		if e.coordinator.HandleAnchor(sender, body, message.Progress.Round); !e.coordinator.AnswerAnchor(sender, body) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, message.Progress.Round)
 		}
 	case *wire.AnchorBundle:

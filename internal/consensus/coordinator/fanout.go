@@ -92,16 +92,21 @@ func (c *Coordinator) HandleNewLink(peer *local.Peer) {
 	}
 }
 
-// isCopyOnStream reports whether TCP will deliver the copy of peer in a large set. A further one would only lengthen the queue that delays it.
-func (c *Coordinator) isCopyOnStream(peer *local.Peer) bool {
-	return delivery.IsLargeSet(c.member) && c.proposal.compact != nil && c.proposal.hasUnsignedParts(peer)
+// AnswerAnchor is AnswerRequest for a retransmitted anchor. In a large set, a second copy of one that TCP
+// is delivering would only lengthen the queue that delays it. A member whose vote needs that copy asks for it.
+func (c *Coordinator) AnswerAnchor(sender *local.Peer, anchor *wire.Anchor) bool {
+	isOnStream := c.holdsProposal(anchor.Batch, anchor.Round) && delivery.IsLargeSet(c.member) && c.proposal.compact != nil && c.proposal.hasUnsignedParts(sender)
+	return isOnStream || c.AnswerRequest(sender, anchor.Batch, anchor.Round)
+}
+
+func (c *Coordinator) holdsProposal(batch, round uint64) bool {
+	return c.proposal != nil && c.proposal.message.Statement.Round == round && c.proposal.message.Header.Batch == batch
 }
 
 // AnswerRequest sends the proposal for batch in round again to a member that asks for it or retransmits its anchor. It reports whether there is one.
 func (c *Coordinator) AnswerRequest(sender *local.Peer, batch, round uint64) bool {
-	proposal := c.proposal
-	isHeld := proposal != nil && proposal.message.Statement.Round == round && proposal.message.Header.Batch == batch
-	if isHeld && !c.isCopyOnStream(sender) && c.topology.AdmitAnswer(sender, delivery.AnswerProposal, proposal.sentAt) {
+	proposal, isHeld := c.proposal, c.holdsProposal(batch, round)
+	if isHeld && c.topology.AdmitAnswer(sender, delivery.AnswerProposal, proposal.sentAt) {
 		if c.topology.SendAnswer(sender, delivery.AnswerProposal, proposal.sentAt, proposal.buildCopy(sender)); proposal.compact != nil {
 			c.sender.SendAgain(proposal.compact, sender)
 		}

@@ -17,8 +17,6 @@ func IsLargeSet(m *local.Member) bool { return len(m.Members) >= minLargeSetSize
 // anchorRoute takes a member's anchors to the coordinator if the collectors of some group fail.
 type anchorRoute struct {
 	deferred deferredCopy
-	// hasProposal reports whether the round of deferred has had its proposal.
-	hasProposal func() bool
 	bypass
 }
 
@@ -30,11 +28,15 @@ func (t *Topology) BundlesAnchors() bool {
 // SendAnchor sends an anchor of the current round until isSuperseded. Only a batch's first attempt uses the collectors.
 func (t *Topology) SendAnchor(isSuperseded, hasProposal func() bool, anchor *wire.Anchor) {
 	m, coordinator, recipients := t.member, t.member.GetCoordinatorPeer(), t.ListVoteRecipients(anchor.Round)
+	if isAnswered := isSuperseded; IsLargeSet(m) {
+		// The coordinator's own copy follows a long fan-out, during which every member would ask for it.
+		isSuperseded = func() bool { return hasProposal() || isAnswered() }
+	}
 	if !t.BundlesAnchors() || m.GetAttempt() > 1 || m.Now.Monotonic < t.anchors.directUntil || slices.Contains(recipients, coordinator) {
 		t.sender.SendUntil(isSuperseded, anchor, coordinator)
 		return
 	}
 	t.sender.SendOnce(anchor, recipients...)
 	t.sender.addTransmission(t.getFallbackDelay(), secondCopyDelay, isSuperseded, anchor, recipients)
-	t.anchors.deferred, t.anchors.hasProposal = deferredCopy{anchor, coordinator, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())}, hasProposal
+	t.anchors.deferred = deferredCopy{anchor, coordinator, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())}
 }

@@ -100,7 +100,7 @@ func (t *Topology) SendFallbacks() {
 		// A second such delay would cost the next batch its slot.
 		t.fallback.directUntil = max(t.fallback.directUntil, t.member.Now.Monotonic+t.member.ScalePeriod(1))
 	}
-	if t.anchors.deferred.sendIfDue(t.sender) && !t.anchors.hasProposal() {
+	if t.anchors.deferred.sendIfDue(t.sender) {
 		if t.member.Now.Monotonic > t.anchors.directUntil+t.member.ScalePeriod(minDirectLength) {
 			t.anchors.directLength = 0
 		}
