@@ -14,9 +14,14 @@ const minLargeSetSize = 3*maxSiteGroupSize + 1
 // IsLargeSet reports whether the member set of m has at least minLargeSetSize members.
 func IsLargeSet(m *local.Member) bool { return len(m.Members) >= minLargeSetSize }
 
+// minAnchorDirectLength is the shortest bypass of the collectors for anchors, in periods.
+const minAnchorDirectLength = 2
+
 // anchorRoute takes a member's anchors to the coordinator if the collectors of some group fail.
 type anchorRoute struct {
 	deferred deferredCopy
+	// isDirect is set if the coordinator was sent the anchor of deferred at once.
+	isDirect bool
 	bypass
 }
 
@@ -25,18 +30,35 @@ func (t *Topology) BundlesAnchors() bool {
 	return t.HasGroups() && t.groups.hasSite(t.group) && IsLargeSet(t.member)
 }
 
-// SendAnchor sends an anchor of the current round until isSuperseded. Only a batch's first attempt uses the collectors.
+// SendAnchor sends an anchor of the current round until isSuperseded. With bundles, the coordinator gets one
+// direct copy in a retry or a bypass, because the bundles stand in for a second, and otherwise none until the fallback.
 func (t *Topology) SendAnchor(isSuperseded, hasProposal func() bool, anchor *wire.Anchor) {
-	m, coordinator, recipients := t.member, t.member.GetCoordinatorPeer(), t.ListVoteRecipients(anchor.Round)
+	m, coordinator, collectors := t.member, t.member.GetCoordinatorPeer(), t.appendCollectors(nil)
 	if isAnswered := isSuperseded; IsLargeSet(m) {
 		// The coordinator's own copy follows a long fan-out, during which every member would ask for it.
 		isSuperseded = func() bool { return hasProposal() || isAnswered() }
 	}
-	if !t.BundlesAnchors() || m.GetAttempt() > 1 || m.Now.Monotonic < t.anchors.directUntil || slices.Contains(recipients, coordinator) {
+	if !t.BundlesAnchors() || !t.sender.UsesDatagrams(coordinator) || len(collectors) == 0 || slices.Contains(collectors, coordinator) {
 		t.sender.SendUntil(isSuperseded, anchor, coordinator)
 		return
 	}
-	t.sender.SendOnce(anchor, recipients...)
-	t.sender.addTransmission(t.getFallbackDelay(), secondCopyDelay, isSuperseded, anchor, recipients)
+	if t.anchors.isDirect = m.GetAttempt() > 1 || m.Now.Monotonic < t.anchors.directUntil; t.anchors.isDirect {
+		t.sender.SendOnce(anchor, coordinator)
+	}
+	t.sender.SendOnce(anchor, collectors...)
+	t.sender.addTransmission(t.getFallbackDelay(), secondCopyDelay, isSuperseded, anchor, collectors)
 	t.anchors.deferred = deferredCopy{anchor, coordinator, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())}
+}
+
+// sendAnchorFallback sends the coordinator an anchor that no proposal has answered in time. That does not show who
+// has failed, so the bypass begins with minAnchorDirectLength, and returns to it after minDirectLength periods without one.
+func (t *Topology) sendAnchorFallback() {
+	m, route := t.member, &t.anchors
+	if !route.deferred.sendIfDue(t.sender) || route.isDirect {
+		return
+	}
+	if m.Now.Monotonic > route.directUntil+m.ScalePeriod(minDirectLength) {
+		route.directLength = 0
+	}
+	route.bypassCollectors(m, minAnchorDirectLength)
 }

@@ -14,8 +14,6 @@ const (
 	overdueLead = 30 * time.Millisecond
 	// A member whose collectors have failed it bypasses them for minDirectLength periods, and four times as long after each further failure.
 	minDirectLength = 32
-	// A late proposal does not show who has failed. So anchors begin with minAnchorDirectLength, and return to it after minDirectLength periods without one.
-	minAnchorDirectLength = 2
 	// directRoundCount is for how many rounds after a direct vote the coordinator serves its sender directly.
 	directRoundCount = 2
 )
@@ -100,12 +98,7 @@ func (t *Topology) SendFallbacks() {
 		// A second such delay would cost the next batch its slot.
 		t.fallback.directUntil = max(t.fallback.directUntil, t.member.Now.Monotonic+t.member.ScalePeriod(1))
 	}
-	if t.anchors.deferred.sendIfDue(t.sender) {
-		if t.member.Now.Monotonic > t.anchors.directUntil+t.member.ScalePeriod(minDirectLength) {
-			t.anchors.directLength = 0
-		}
-		t.anchors.bypassCollectors(t.member, minAnchorDirectLength)
-	}
+	t.sendAnchorFallback()
 }
 
 // NoteCertificate takes the source of each new certificate. A slow round also causes a fallback, but then the collectors deliver first.
