@@ -38,7 +38,7 @@ func measureDelays(scenario Scenario, body wire.Body, delivery wire.Delivery, in
 	const sendCount = 10_000
 	s := New(scenario)
 	s.queue = eventQueue{}
-	sender, receiver := &process{member: s.members[0]}, &process{member: s.members[1], isWakeScheduled: true}
+	sender, receiver := &process{member: s.members[0], linkStates: []linkState{1: {processCount: 1}}}, &process{member: s.members[1], isWakeScheduled: true}
 	// A liar applies no budget.
 	receiver.processes, receiver.isLiar = []*process{receiver}, true
 	for index := range uint64(sendCount) {
