@@ -10,5 +10,5 @@ One healthy member signed 1 of 250 batches in one region's archive, and 248 in a
 | The upload signature covers a hash in a new domain | A new method of the remote signer. Its node could have any observation signed either way. |
 | One certificate check for each distinct header | One for each of a month's 223,200 records. |
 
-`go test ./internal/observation -run '^$' -bench Month -benchtime 1x` verified and summarized 744 synthetic hours of 300 members in 8.1 s, on 3 cores of an AMD EPYC, in one run.
-It omits the download, and has one header for each hour. Each further header costs a pairing check, and liars can add many.
+A first benchmark of the library took 8.1 s on 3 cores, but had one header for each hour. Nodes close an hour within 10 s of each other, so there are about 20, and each costs a pairing check.
+With those, [the command](../docs/performance.md#operators-tools) needs 42 s of CPU time, and 50 s with the download. Closing the hour at one instant would save the checks; it was not needed.
