@@ -5,7 +5,6 @@
 package erasure
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -50,7 +49,7 @@ func (code Code) getEncoder() reedsolomon.Encoder {
 		return encoder.(reedsolomon.Encoder)
 	}
 	// The inversion cache would grow with every new subset of shards.
-	encoder, err := reedsolomon.New(code.DataCount, code.ShardCount-code.DataCount, reedsolomon.WithInversionCache(false))
+	encoder, err := reedsolomon.New(code.DataCount, code.ShardCount-code.DataCount, reedsolomon.WithInversionCache(false), reedsolomon.WithWorkAllocator(workBuffers))
 	requireSuccess(err)
 	encoders.Store(code, encoder)
 	return encoder
@@ -95,23 +94,19 @@ func (encoding *Encoding) GetShard(index int) Shard {
 
 // EncodeContent pads content with zeros to DataCount shards and adds the parity shards.
 func (code Code) EncodeContent(content []byte) *Encoding {
-	return code.encodeInBuffer(content, new([]byte))
+	return code.encodeInBuffer(content, make([]byte, code.ShardCount*code.ComputeShardSize(len(content))))
 }
 
-// rootBuffers spares each reader an allocation of several times the size of each batch.
-var rootBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 func (code Code) computeRoot(content []byte) protocol.Hash {
-	buffer := rootBuffers.Get().(*[]byte)
-	defer rootBuffers.Put(buffer)
+	buffer := rootBuffers.getBuffer(code.ShardCount * code.ComputeShardSize(len(content)))
+	defer rootBuffers.putBuffer(buffer)
 	return code.encodeInBuffer(content, buffer).GetRoot()
 }
 
-func (code Code) encodeInBuffer(content []byte, buffer *[]byte) *Encoding {
+func (code Code) encodeInBuffer(content, buffer []byte) *Encoding {
 	shardSize := code.ComputeShardSize(len(content))
-	*buffer = slices.Grow((*buffer)[:0], code.ShardCount*shardSize)[:code.ShardCount*shardSize]
-	clear((*buffer)[copy(*buffer, content) : code.DataCount*shardSize])
-	shards := slices.Collect(slices.Chunk(*buffer, shardSize))
+	clear(buffer[copy(buffer, content) : code.DataCount*shardSize])
+	shards := slices.Collect(slices.Chunk(buffer, shardSize))
 	requireSuccess(code.getEncoder().Encode(shards))
 	return NewEncoding(shards)
 }
@@ -134,11 +129,20 @@ func (code Code) VerifyShard(descriptor *entry.Descriptor, shard *Shard, index i
 // shards holds DataCount shards with distinct indexes, each of which has passed VerifyShard.
 func (code Code) DecodeShards(descriptor *entry.Descriptor, shards []Shard) (content []byte, isCodeword bool) {
 	indexed := make([][]byte, code.ShardCount)
+	shardSize := len(shards[0].Data)
+	content = make([]byte, code.DataCount*shardSize)
+	// The library decodes into the capacity of an empty shard.
+	for index := range code.DataCount {
+		indexed[index] = content[index*shardSize : index*shardSize : (index+1)*shardSize]
+	}
 	for _, shard := range shards {
 		indexed[shard.Path.LeafIndex] = shard.Data
 	}
 	requireSuccess(code.getEncoder().ReconstructData(indexed))
-	content = bytes.Join(indexed[:code.DataCount], nil)[:descriptor.ContentSize]
+	for index, data := range indexed[:code.DataCount] {
+		copy(content[index*shardSize:], data)
+	}
+	content = content[:descriptor.ContentSize]
 	if code.computeRoot(content) != descriptor.ShardRoot {
 		return nil, false
 	}
