@@ -25,6 +25,8 @@ Simulator, 4 and 7 members at one site and 7 in three regions, six seeds of 12 b
 | a refuser times its skip vote from the complaint certificate (without that rule) | 1.3; 5.0 | 2.9; 17.8 | 5.2; 24.3 |
 | after a late prepare certificate, one slow skip sample counts | 1.4; 4.1 | 2.8; 8.9 | 4.9; 20.1 |
 
+On four real processes with 350 ms writes, the longest gap was 3.7, 2.9, 2.9 and 2.5 s, and 3.7 s if the disk became slow only at the stop. With a flush of 350 ms from the stop on, it was 4.1 s.
+
 `sim.SlowDiskThatQuorumAbruptlyNeedsCostsTimeInProportion` guards it. The cost: right after two outages in which the links stayed up, a silent coordinator can take 4 s instead of 0.5.
 
 ## Rejected
