@@ -88,6 +88,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The gateway process](gateway-process.md)
 - [Exactly once with two gateways, a leaver, and lost data](gateway-exactly-once.md)
 - [The time to collect runs](gateway-collection.md)
+- [Gateways under overload](gateway-overload.md)
 - [Traces of late batches](late-batch-traces.md)
 - [The service report](service-report.md)
 

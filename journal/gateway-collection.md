@@ -37,4 +37,4 @@ and 5 to 6 syncs. The host then needs 4 cores for signatures, 3,300 syncs a seco
 One run before this change, on a busy host, had 61 void batches of 92, 43 missed slots and a p99 of 55 s. Between 1,300 and 2,200 threads were blocked on I/O, and nodes reported `vote_log_slow`.
 In a profile of 30 gateways, page faults took 38% of the CPU, and `DecodeShards` 32% with its faults.
 
-Untested next steps: no overlap after a void batch; no runs while the reader lags; no fallback from a slow relay to shards under overload; reused decoding buffers; a low I/O class.
+[Gateways under overload](gateway-overload.md) continues from here, and traces the p99 of both scenarios.
