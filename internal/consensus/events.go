@@ -45,6 +45,9 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 			e.topology.HandleRelaySubscription(sender)
 		}
 	case *wire.Certificate, *wire.ComplaintCertificate, *wire.Chain:
+		if certificate, isSingle := body.(*wire.Certificate); isSingle {
+			e.requester.NoteCertificate(sender, certificate)
+		}
 		e.intake.HandleMessage(catchup.Received{Sender: sender, Body: body, IsExpected: e.distributor.isDistributing(sender)})
 	case *wire.RecoveryRequest:
 		// A member that is behind its own stores would understate its round.

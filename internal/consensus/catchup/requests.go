@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -48,6 +49,9 @@ type Requester struct {
 	justifiedAt wire.Progress
 	// fetchedBatch is the latest head that came from another member than its coordinator.
 	fetchedBatch uint64
+	fetchedAt    time.Duration
+	// servedHash names the latest header whose commit certificate its coordinator sent no later than claimDelay after another member.
+	servedHash protocol.Hash
 	// subscribedBatch is the head at the latest subscription that a claim prompted.
 	subscribedBatch uint64
 }
@@ -71,7 +75,7 @@ func (r *Requester) NoteClaim(sender *local.Peer, claimed wire.Progress) {
 	m, own := r.member, r.member.GetProgress()
 	if held := r.claims.GetState(sender); claimed.IsAhead(own) && m.Now.Monotonic >= held.ignoredUntil {
 		if held.progress = claimed; r.nextClaimAt == 0 {
-			r.nextClaimAt, r.claimedAt = m.Now.Monotonic+m.ScalePeriod(claimDelay)+m.GetQueueingDelay(), own
+			r.nextClaimAt, r.claimedAt = m.Now.Monotonic+r.getClaimDelay(), own
 		}
 	}
 }
@@ -80,8 +84,28 @@ func (r *Requester) NoteClaim(sender *local.Peer, claimed wire.Progress) {
 func (r *Requester) NoteProgress(sender *local.Peer, previousBatch uint64) {
 	r.claims.GetState(sender).ignoredUntil = 0
 	if head := r.member.Head.Header; head.Batch > previousBatch && head.Coordinator != sender.ID {
-		r.fetchedBatch = head.Batch
+		r.fetchedBatch, r.fetchedAt = head.Batch, r.member.Now.Monotonic
 	}
+}
+
+// NoteCertificate sees each copy of a certificate, before its verification. In a queue another member's copy can overtake the
+// coordinator's. A subscription for that would multiply the frames of an overloaded network. A later copy excuses nothing.
+func (r *Requester) NoteCertificate(sender *local.Peer, certificate *wire.Certificate) {
+	m := r.member
+	isLate := certificate.HeaderHash == m.Head.Hash && m.Now.Monotonic > r.fetchedAt+r.getClaimDelay()
+	if certificate.Type == protocol.TypeCommit && !isLate && sender.ID == m.GetCoordinator(certificate.Round) {
+		r.servedHash = certificate.HeaderHash
+	}
+}
+
+func (r *Requester) getClaimDelay() time.Duration {
+	return r.member.ScalePeriod(claimDelay) + r.member.GetQueueingDelay()
+}
+
+// isLeftOut reports whether the coordinator has withheld the head's certificate from this member.
+func (r *Requester) isLeftOut() bool {
+	head := r.member.Head
+	return r.fetchedBatch > 0 && r.fetchedBatch == head.Header.Batch && r.servedHash != head.Hash
 }
 
 // FollowClaims asks the peers that claim to be ahead, at a bounded rate, unless this member has moved meanwhile.
@@ -101,17 +125,17 @@ func (r *Requester) FollowClaims() {
 		}
 		m.SendStream(&wire.SyncRequest{AfterBatch: own.Batch}, ahead...)
 		// The next batch's tickets can precede every timeout, so only this subscribes a member that its coordinator keeps leaving out.
-		if m.IsLocalNetwork && r.fetchedBatch == own.Batch && r.subscribedBatch != own.Batch {
+		if m.IsLocalNetwork && r.isLeftOut() && r.subscribedBatch != own.Batch {
 			r.subscribedBatch = own.Batch
 			r.RequestLate(1)
 		}
 	}
-	r.nextClaimAt, r.claimedAt = m.ScheduleAfter(m.ScalePeriod(claimDelay)+m.GetQueueingDelay()), own
+	r.nextClaimAt, r.claimedAt = m.ScheduleAfter(r.getClaimDelay()), own
 }
 
 func (r *Requester) sendRequest(recipients ...*local.Peer) {
 	m := r.member
-	request := &wire.SyncRequest{AfterBatch: m.Head.Header.Batch, MissingRound: m.FindJustification().MissingRound, IsSubscription: r.fetchedBatch == m.Head.Header.Batch && r.fetchedBatch > 0}
+	request := &wire.SyncRequest{AfterBatch: m.Head.Header.Batch, MissingRound: m.FindJustification().MissingRound, IsSubscription: r.isLeftOut()}
 	m.SendStream(request, slices.DeleteFunc(recipients, func(peer *local.Peer) bool { return peer == m.Self })...)
 }
 
