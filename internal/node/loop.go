@@ -82,6 +82,9 @@ func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTim
 			return
 		case <-loop.Inbox.Wake:
 		}
+		if armedDeadline != 0 {
+			loop.clock.Pressure.RecordWakeup(armedDeadline, loop.clock.ReadMonotonic())
+		}
 		now, actions := loop.runPass()
 		for loop.computeResults(&actions) {
 			now, actions = loop.runPass()

@@ -15,6 +15,8 @@ type Clock struct {
 	ReadWallClock func() time.Time
 	ReadBootClock func() time.Duration
 	origin        time.Duration
+	// Pressure is fed by the voting loop.
+	Pressure CPUPressure
 }
 
 func NewClock(readWallClock func() time.Time, readBootClock func() time.Duration) *Clock {

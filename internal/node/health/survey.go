@@ -164,7 +164,7 @@ func (survey *Survey) FollowActions(now time.Duration, actions *consensus.Action
 		survey.nextCheckAt = survey.stallSurveyAt
 		return false
 	}
-	if survey.latest != nil && now >= survey.stallSurveyAt {
+	if survey.latest != nil && now >= survey.stallSurveyAt && !survey.clock.Pressure.DefersPolls(now, verifier.GetMemberCount()) {
 		survey.stallSurveyAt = now + min(now-survey.latestAt, maxStallSurveyInterval*period)
 		survey.sendRequestsLocked(now, survey.sizeStallSurveyLocked(now))
 	}

@@ -93,7 +93,7 @@ func (p *presence) observeMessage(from protocol.MemberID, message *wire.Message)
 func (p *presence) pollMembers(now protocol.Instant, set *protocol.MemberSet) {
 	var recipients []protocol.MemberID
 	p.mutex.Lock()
-	mayAsk := now.Monotonic >= p.polledAt+tickInterval
+	mayAsk := now.Monotonic >= p.polledAt+tickInterval && !p.config.DefersPolls(now.Monotonic, len(set.Members))
 	for index := range set.Members {
 		id := set.Members[index].ID
 		switch _, isAsked := p.answerDeadlines[id]; {

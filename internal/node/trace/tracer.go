@@ -35,6 +35,8 @@ type Config struct {
 	ReadClock               func() protocol.Instant
 	IsLinked, IsVoteMissing func(protocol.MemberID) bool
 	SendMessage             func(message *wire.Message, recipients ...protocol.MemberID)
+	// DefersPolls reports whether the node lacks the CPU time to poll memberCount members at the monotonic time now.
+	DefersPolls func(now time.Duration, memberCount int) bool
 	// HandleTrace, if set, receives the final trace of each batch, and must not modify it.
 	HandleTrace func(*explain.Trace)
 }
