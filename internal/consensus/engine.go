@@ -130,6 +130,7 @@ func (e *Engine) setTime(now Instant) {
 		return
 	}
 	e.member.Now, e.pauses.Limit = now, e.getPauseLimit()
+	e.member.SampleLateness()
 	hasStepped, wasPaused := e.voter.Clock.ReadClocks(now), e.pauses.RecordIteration(now.Monotonic)
 	if hasStepped || wasPaused {
 		e.recovery.StartRecovery()
@@ -153,7 +154,7 @@ func (e *Engine) AdvanceState(now Instant) (actions Actions) {
 		}
 		e.applyRules()
 	}
-	actions, m.Actions = m.Actions, Actions{}
+	actions, m.Actions, m.Latencies.Timer.DueAt = m.Actions, Actions{}, m.Actions.Deadline
 	return actions
 }
 

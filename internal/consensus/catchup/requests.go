@@ -92,14 +92,18 @@ func (r *Requester) NoteProgress(sender *local.Peer, previousBatch uint64) {
 // coordinator's. A subscription for that would multiply the frames of an overloaded network. A later copy excuses nothing.
 func (r *Requester) NoteCertificate(sender *local.Peer, certificate *wire.Certificate) {
 	m := r.member
-	isLate := certificate.HeaderHash == m.Head.Hash && m.Now.Monotonic > r.fetchedAt+r.getClaimDelay()
-	if certificate.Type == protocol.TypeCommit && !isLate && sender.ID == m.GetCoordinator(certificate.Round) {
+	if certificate.Type != protocol.TypeCommit {
+		return
+	}
+	isHead := certificate.HeaderHash == m.Head.Hash
+	if isHead && sender.ID == m.Head.Header.Coordinator && m.Now.Monotonic <= r.fetchedAt+r.getClaimDelay() ||
+		!isHead && certificate.Round > m.BaseRound && sender.ID == m.GetCoordinator(certificate.Round) {
 		r.servedHash = certificate.HeaderHash
 	}
 }
 
 func (r *Requester) getClaimDelay() time.Duration {
-	return r.member.ScalePeriod(claimDelay) + r.member.GetQueueingDelay()
+	return r.member.ScalePeriod(claimDelay) + r.member.GetQueueingDelay() + r.member.GetTimeoutExtension()
 }
 
 // isLeftOut reports whether the coordinator has withheld the head's certificate from this member.

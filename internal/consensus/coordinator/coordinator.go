@@ -113,7 +113,7 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 // It leaves half the time bound for the voters' clocks, unless that alone would leave the slot of median without a batch.
 func (c *Coordinator) chooseTime(median int64, rule safety.TimeRule) (timeUnixMillis int64) {
 	m := c.member
-	minFreshTime := m.Now.GetUnixMillis() + m.GetPhaseTimeout(m.GetAttempt()).Milliseconds() - rule.MaxErrorMillis
+	minFreshTime := m.Now.GetUnixMillis() + max(m.GetPhaseTimeout(m.GetAttempt()), c.estimateProposalDelay()).Milliseconds() - rule.MaxErrorMillis
 	freshTime := minFreshTime + rule.MaxErrorMillis/2
 	// On a local network this member forms the certificates itself, so its samples omit the queues that a header passes.
 	if !m.IsLocalNetwork || m.GetQueueingDelay() <= m.ScalePeriod(0.5) {
@@ -121,6 +121,16 @@ func (c *Coordinator) chooseTime(median int64, rule safety.TimeRule) (timeUnixMi
 		freshTime = max(minFreshTime, min(freshTime, slotEnd))
 	}
 	return max(m.Verifier.ComputeNextSlotStart(m.Head.Header), median, min(freshTime, median+rule.AllowanceMillis))
+}
+
+// estimateProposalDelay returns how long a proposal takes to a quorum while this member lacks CPU time, and otherwise at most 0.
+// The head's commit phase is the latest sample of such a trip. Its coordinator chose that, so the scheduling delay limits it.
+func (c *Coordinator) estimateProposalDelay() time.Duration {
+	m := c.member
+	if m.GetAttempt() > 1 {
+		return m.GetSchedulingDelay()
+	}
+	return min(m.GetSchedulingDelay(), 2*(c.pacemaker.Slot.HeadAt-m.ConvertToMonotonic(m.Head.Header.TimeUnixMillis)))
 }
 
 // sendClockNotice tells everyone, once in a round, if clocks and not delays keep the anchors apart.

@@ -28,5 +28,5 @@ func (m *Member) GetCongestionDelay() time.Duration {
 
 // GetQueuedAnchorAge returns how much queues age an anchor until a voter reads its header.
 func (m *Member) GetQueuedAnchorAge() time.Duration {
-	return min(anchorQueueCount*m.GetQueueingDelay(), m.ScalePeriod(maxQueuedAnchorAge))
+	return min(anchorQueueCount*(m.GetQueueingDelay()+m.GetTimeoutExtension()), m.ScalePeriod(maxQueuedAnchorAge))
 }

@@ -47,6 +47,7 @@ type Latencies struct {
 	// Skip holds the samples of Quorum that are from skip votes. It counts for the batches before SkipEndBatch.
 	Skip         LatencyWindow
 	SkipEndBatch uint64
+	Timer        TimerLateness
 	// BackoffEndBatch is the first batch whose phase timeout may again be under half a period.
 	BackoffEndBatch uint64
 	// CongestionEndBatch is the first head at which the latest batch that outlasted its slot no longer counts.

@@ -14,6 +14,8 @@
 //  5. Abstain where the vote log allows no skip vote. After a skip vote, also abstain once the member has spent
 //     four periods in the round, because the round may need members that can only abstain.
 //
+// A member that lacks CPU time adds [local.Member.GetTimeoutExtension] to each of these phases.
+//
 // A skip vote forbids a commit vote, so while f members are silent two needless ones cost a repeat. A complaint costs nothing.
 package pacemaker
 
@@ -75,7 +77,7 @@ func (schedule *retrySchedule) takeTurn(m *local.Member) int {
 	if !m.HasReached(schedule.nextAt) {
 		return 0
 	}
-	schedule.nextAt = m.ScheduleAfter(m.ScalePeriod(1)>>max(0, 3-schedule.count) + 2*m.GetQueueingDelay())
+	schedule.nextAt = m.ScheduleAfter(m.ScalePeriod(1)>>max(0, 3-schedule.count) + 2*m.GetQueueingDelay() + m.GetTimeoutExtension())
 	schedule.firstAt = cmp.Or(schedule.firstAt, m.Now.Monotonic)
 	schedule.count++
 	return schedule.count
@@ -95,6 +97,9 @@ type Pacemaker struct {
 	// enteredAt and commitWaitEndsAt are equal unless the member entered its round on a prepare certificate.
 	enteredAt, commitWaitEndsAt time.Duration
 	skips, abstentions          retrySchedule
+	// extension is the timeout extension that commitWaitEndsAt includes. It follows the member's until hasCommitWaitEnded.
+	extension          time.Duration
+	hasCommitWaitEnded bool
 	timeouts
 	// complaint is that of the latest complaint certificate.
 	complaint protocol.Complaint
@@ -128,14 +133,19 @@ func (p *Pacemaker) StartRound() {
 	// A premature repeat would split the next round's votes. After an abrupt slowdown, the batch's own duration is the only sample.
 	timeout := m.GetPhaseTimeout(1)
 	p.commitWaitEndsAt = releasedAt + min(max(p.enteredAt-p.Slot.OpensAt, timeout*7/4), timeout*5/2) + m.GetQueueingDelay()
+	p.extension, p.hasCommitWaitEnded = 0, false
 }
 
 // IsCommitWaitOver applies rule 1.
 func (p *Pacemaker) IsCommitWaitOver() bool {
+	if growth := p.member.GetTimeoutExtension() - p.extension; growth > 0 && !p.hasCommitWaitEnded {
+		p.commitWaitEndsAt, p.extension = p.commitWaitEndsAt+2*growth, p.extension+growth
+	}
 	if !p.isAwaitingCommit() || p.HasSkipped(p.member.Round-1) || p.isOnlyCollectorLost() {
 		p.commitWaitEndsAt = min(p.commitWaitEndsAt, p.member.Now.Monotonic)
 	}
-	return p.member.HasReached(p.commitWaitEndsAt)
+	p.hasCommitWaitEnded = p.member.HasReached(p.commitWaitEndsAt)
+	return p.hasCommitWaitEnded
 }
 
 // isOnlyCollectorLost reports whether the held commit votes of a local network will find no recipient. A repeat then still fits in the lead.
@@ -174,7 +184,7 @@ func (p *Pacemaker) getDeadline(observed Observation, phaseCount int) time.Durat
 	if observed.HasAnchoredEarly && m.FindJustification().CanExtend {
 		start = max(p.Slot.OpensAt, start-min(timeout, m.ScalePeriod(maxRetryCredit)))
 	}
-	return start + time.Duration(phaseCount)*timeout
+	return start + time.Duration(phaseCount)*(timeout+m.GetTimeoutExtension())
 }
 
 // HasSkipped reports whether round is the latest whose skip vote was due.
@@ -193,7 +203,7 @@ func (p *Pacemaker) MeasureHead() (isSlow bool) {
 	if p.noteCertificate(protocol.TypeCommit, head.VoteRound); p.Slot.IsOpen && m.Now.Monotonic > p.Slot.DueAt+m.GetParameters().GetRoundLead()+m.ScalePeriod(1) {
 		m.Latencies.CongestionEndBatch = head.Header.Batch + failureWindowBatchCount
 	}
-	measured, opensAt := m.GetMeasuredPhaseTimeout(1), p.Slot.OpensAt
+	measured, opensAt := m.GetMeasuredPhaseTimeout(1)+m.GetTimeoutExtension(), p.Slot.OpensAt
 	deadline := max(opensAt+commitPhaseCount*measured, opensAt+m.GetParameters().GetRoundLead()+measured*3/2, min(opensAt+commitPhaseCount*m.GetPhaseTimeout(1), p.GetSlotEnd()))
 	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > p.Slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()
 	return p.Slot.IsOpen && (isPostdated || m.Now.Monotonic > deadline) &&
@@ -242,7 +252,7 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 				p.failedRound = m.Round
 			}
 		}
-		if observed.MustAbstain || observed.HasSkipped && m.HasReached(p.enteredAt+m.ScalePeriod(abstentionDelay)) {
+		if observed.MustAbstain || observed.HasSkipped && m.HasReached(p.enteredAt+m.ScalePeriod(abstentionDelay)+skipPhaseCount*m.GetTimeoutExtension()) {
 			decision.AbstentionNumber = p.abstentions.takeTurn(m)
 		}
 	}

@@ -374,6 +374,7 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 		o.reportViolation(PropertyProgress, "member=%d has deadline=%s, expected later than %s", p.id, actions.Deadline, now)
 	}
 	p.observed.timeVotes(actions, o.simulation.now)
+	p.observed.timer.recordStep(p.readClocks().Monotonic, actions.Deadline)
 	for _, certificate := range actions.Certificates {
 		o.checkCertificate(p, certificate.SignedStatement)
 		o.checkNotEarly(certificate.Statement)

@@ -24,6 +24,7 @@ type observations struct {
 	restored []protocol.Statement
 	// roundTripChanges lists the round trips that the engine was given, oldest first.
 	roundTripChanges []roundTripChange
+	timer            deadlineTimer
 	// signing runs from the request for a vote until it is synced, and quorum from its sending until its certificate.
 	signing, quorum voteTimer
 }

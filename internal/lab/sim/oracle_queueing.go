@@ -46,6 +46,34 @@ func (timer *voteTimer) findSecondLongest() time.Duration {
 	return slices.Sorted(slices.Values(timer.latencies))[len(timer.latencies)-2]
 }
 
+// toleratedLateness is how late a step may be without extending a timeout.
+const toleratedLateness = 25 * time.Millisecond
+
+// deadlineTimer measures how long after its deadline each step of a process has run, on that process's monotonic clock.
+type deadlineTimer struct {
+	deadline time.Duration
+	// excesses maps the time of each late step to its lateness beyond toleratedLateness.
+	excesses map[time.Duration]time.Duration
+}
+
+func (timer *deadlineTimer) recordStep(now, nextDeadline time.Duration) {
+	if timer.excesses == nil {
+		timer.excesses = make(map[time.Duration]time.Duration)
+	} else if excess := now - timer.deadline - toleratedLateness; excess > 0 {
+		timer.excesses[now] = excess
+	}
+	timer.deadline = nextDeadline
+}
+
+// findSecondLargest returns the second largest excess from startTime on, or 0. It forgets the earlier ones.
+func (timer *deadlineTimer) findSecondLargest(startTime time.Duration) time.Duration {
+	maps.DeleteFunc(timer.excesses, func(stepTime, _ time.Duration) bool { return stepTime < startTime })
+	if len(timer.excesses) < 2 {
+		return 0
+	}
+	return slices.Sorted(maps.Values(timer.excesses))[len(timer.excesses)-2]
+}
+
 // timeVotes follows the votes of one process from outside its engine. The signer's return ends the signing interval.
 func (observed *observations) timeVotes(actions *consensus.Actions, now time.Duration) {
 	for _, request := range actions.SignRequests {
@@ -69,8 +97,8 @@ func (observed *observations) timeVotes(actions *consensus.Actions, now time.Dur
 	}
 }
 
-// computeQueuedAnchorAge returns the largest allowance for header that the latencies of the votes of p justify.
-// It is 0 while they fit in the declared phase timeout.
+// computeQueuedAnchorAge returns the largest allowance for header that the latencies of the votes and timers of p justify.
+// It is 0 while the votes fit in the declared phase timeout and the timers are punctual.
 func (o *oracle) computeQueuedAnchorAge(p *process, header *protocol.Header) time.Duration {
 	const queueCount, maxPeriodCount, phaseMargin = 3, 4, 50 * time.Millisecond
 	parameters := o.getParameters(header)
@@ -79,5 +107,7 @@ func (o *oracle) computeQueuedAnchorAge(p *process, header *protocol.Header) tim
 		declared = max(time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond, parameters.GetPeriod()/2) * 35 / 100
 	}
 	measured := (p.observed.signing.findSecondLongest() + p.observed.quorum.findSecondLongest()) * 14 / 10
-	return min(queueCount*max(0, measured-declared), maxPeriodCount*parameters.GetPeriod())
+	// A member keeps a late step for 16 periods, and may prepare a header that it checked up to maxPeriodCount periods earlier.
+	scheduling := 8 * p.observed.timer.findSecondLargest(p.readClocks().Monotonic-(16+maxPeriodCount)*parameters.GetPeriod())
+	return min(queueCount*max(scheduling, measured-declared), maxPeriodCount*parameters.GetPeriod())
 }

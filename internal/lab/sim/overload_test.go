@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
 )
 
 var isOverloadSwept = flag.Bool("sweep-overload", false, "run TestOverloadSweep")
@@ -89,7 +90,7 @@ func (c overloadCase) measureOverload(t *testing.T, seed uint64, memberCount, sl
 func TestOverloadCostsOnlyItsShare(t *testing.T) {
 	for _, c := range []overloadCase{
 		{capacityPercent: 50}, {hasSilentThird: true, capacityPercent: 70}, {isPacketCap: true, capacityPercent: 50},
-		{isOneSite: true, hasSilentThird: true, capacityPercent: 50}, {isPacketCap: true, capacityPercent: 70},
+		{isOneSite: true, hasSilentThird: true, capacityPercent: 50}, {isPacketCap: true, capacityPercent: 70}, {isOneSite: true, capacityPercent: 30},
 	} {
 		t.Run(c.String(), func(t *testing.T) {
 			t.Parallel()
@@ -119,4 +120,37 @@ func (c overloadCase) reportOverload(t *testing.T) {
 	result := c.measureOverload(t, *firstSeed, cmp.Or(*memberCount, 60), cmp.Or(*paceSlotCount, 60))
 	t.Logf("%s: goodput=%.2f frames=%.2f failedRounds=%d servedAfterwards=%d/%d %v", c, result.goodputShare, result.frameRatio,
 		result.overloaded.failedRoundCount, result.recovered.servedCount, result.recovered.pairCount, result.overloaded.messageCounts)
+}
+
+// The certificate that the coordinator sends arrives just after the one that a member has fetched, as it can in a run queue.
+func TestOvertakenCertificateCausesNoSubscription(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 31)
+	s.runFor(20*s.getPeriod() + s.getPeriod()*9/10 - s.getPhase())
+	coordinator := s.getCoordinator()
+	successor, pushCount, withheld := s.getSuccessor(coordinator), 0, make(map[protocol.MemberID]*wire.Message)
+	removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		kind := getMessageKind(message)
+		if from == coordinator.id && kind == "commit certificate" && to%2 == 0 && to != successor.id {
+			withheld[to] = message
+			return true
+		}
+		if held := withheld[to]; held != nil && (kind == "Chain" || kind == "commit certificate") {
+			s.schedule(10*time.Millisecond, func() { s.members[to].processes[0].scheduleDelivery(coordinator.id, held) })
+		}
+		return false
+	}})
+	s.runFor(4 * s.getPeriod())
+	require.NotEmpty(t, withheld)
+	removeFilter()
+	s.runFor(2 * s.getPeriod())
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+		if from != coordinator.id && getMessageKind(message) == "commit certificate" {
+			pushCount++
+		}
+		return false
+	}})
+	requireBatchInEverySlot(t, s, 4)
+	require.Same(t, coordinator, s.getCoordinator())
+	require.Zero(t, pushCount)
 }

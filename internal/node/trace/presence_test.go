@@ -16,12 +16,17 @@ func TestStallPollAsksEachPeerOnceAndClassifiesIt(t *testing.T) {
 	set := testnet.New(7, 1, protocol.GetDefaultParameters()).Verifier.MemberSet
 	now := protocol.Instant{Monotonic: time.Hour}
 	var asked []protocol.MemberID
+	isDeferred := true
 	p := newPresence(Config{
 		ReadClock:     func() protocol.Instant { return now },
+		DefersPolls:   func(time.Duration, int) bool { return isDeferred },
 		IsLinked:      func(id protocol.MemberID) bool { return id > 1 },
 		IsVoteMissing: func(id protocol.MemberID) bool { return id == 2 },
 		SendMessage:   func(_ *wire.Message, recipients ...protocol.MemberID) { asked = append(asked, recipients...) },
 	})
+	p.pollMembers(now, set)
+	require.Empty(t, asked)
+	isDeferred = false
 	p.pollMembers(now, set)
 	for id, canVote := range map[protocol.MemberID]bool{2: true, 3: false, 4: true} {
 		p.observeMessage(id, &wire.Message{Body: &wire.HealthReport{CanVote: canVote}})
