@@ -25,6 +25,8 @@ const (
 	minReachStallDuration = 1500 * time.Millisecond
 	// The interval between them is half the stall's duration, up to maxStalledReachInterval.
 	maxStalledReachInterval = 10 * time.Second
+	// A node that has lost the lease leaves the peer ports to its successor's handshakes for formerHolderDelay.
+	formerHolderDelay = 3 * time.Second
 	// Without a stall a standby surveys only for the addresses: firstReachDelay after it became one, and then once in idleReachInterval.
 	firstReachDelay         = time.Second
 	idleReachInterval       = time.Minute
@@ -86,11 +88,17 @@ func (survey *reachSurvey) measureStall() time.Duration {
 func (survey *reachSurvey) runSurveys(ctx context.Context) {
 	survey.addressFile.loadAddresses(survey.nodeAddresses)
 	var previous remote.Status
-	var idleDueAt, stalledDueAt, relayDueAt time.Time
+	var idleDueAt, stalledDueAt, relayDueAt, heldAt time.Time
 	for channels.WaitForDelay(ctx, leaseCheckInterval) {
 		status, stallDuration, now := survey.client.GetStatus(), survey.measureStall(), time.Now()
 		if status.Session != previous.Session || status.Role != previous.Role {
 			previous, idleDueAt, stalledDueAt = status, now.Add(firstReachDelay), time.Time{}
+			if status.Role != remote.RoleHolder {
+				stalledDueAt = heldAt.Add(formerHolderDelay)
+			}
+		}
+		if status.Role == remote.RoleHolder {
+			heldAt = now
 		}
 		if status.Role == remote.RoleHolder && survey.shared.hasOtherNode.Load() && now.After(relayDueAt) {
 			survey.relayNodeAddresses(now, status.Session)

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"context"
 	"net"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/node/health"
@@ -119,4 +121,26 @@ func TestAnnouncementsArePublishedOnChangeAndToNewSessions(t *testing.T) {
 	expected := nodeAddressPage{{Member: 1, Addresses: addresses}, {Member: 2, Addresses: addresses}}
 	require.Equal(t, expected, relay.takeUnpublished(session))
 	require.Equal(t, expected, relay.takeUnpublished(new(remote.Session)))
+}
+
+func TestQuickQueriesEndOneTimeoutAfterLatestAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 600 * time.Millisecond
+		delays, startedAt := []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond, time.Hour}, time.Now()
+		answers := make([]bool, len(delays))
+		runQuickQueries(t.Context(), len(delays), timeout, func(ctx context.Context, index int) bool {
+			answers[index] = channels.WaitForDelay(ctx, time.Until(startedAt.Add(delays[index])))
+			return answers[index]
+		})
+		require.Equal(t, []bool{true, true, true, false}, answers)
+		require.Equal(t, delays[2]+timeout, time.Since(startedAt))
+	})
+}
+
+func TestOnlyStandbyNearQuorumRetriesQuickSurvey(t *testing.T) {
+	for memberCount, expected := range map[int]bool{179: false, 180: true, 199: true, 200: false} {
+		require.Equal(t, expected, needsQuickRetry(remote.RoleStandby, memberCount, 200, 1), "memberCount=%d", memberCount)
+	}
+	require.False(t, needsQuickRetry(remote.RoleHolder, 199, 200, 1))
+	require.False(t, needsQuickRetry(remote.RoleStandby, 199, 200, maxQuickAttemptCount))
 }

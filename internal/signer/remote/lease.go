@@ -68,6 +68,8 @@ type lease struct {
 	blockedAt time.Time
 	// lagPassCount counts the passes for lag since progress last reached shownBatch.
 	lagPassCount int
+	// partitionPassAt is the time of the latest pass for reasonPartition.
+	partitionPassAt time.Time
 	// stallJitter extends the stall timeout after the first pass in a stall, so that the signers of several members do not alternate in step.
 	stallJitter time.Duration
 }
@@ -96,8 +98,9 @@ func (l *lease) noteCertificate(now time.Time, batch uint64) {
 
 // The reasons for a pass after which the lease waits longer.
 const (
-	reasonLag   = "the holder lacks a certificate that the standby has"
-	reasonStall = "rounds have stalled"
+	reasonLag       = "the holder lacks a certificate that the standby has"
+	reasonStall     = "rounds have stalled"
+	reasonPartition = "rounds have stalled, and only the standby reaches a quorum"
 )
 
 func computeStallTimeout(period time.Duration) time.Duration {
@@ -160,19 +163,21 @@ func (l *lease) findNextStandby(now time.Time, needsQuorum bool) *contender {
 func (l *lease) findPassReason(now time.Time, candidate *contender, period time.Duration) string {
 	heldDuration, unblockedDuration := now.Sub(l.changedAt), now.Sub(l.blockedAt)
 	hasHadTimeToLink := heldDuration >= linkingDuration<<min(max(0, l.lagPassCount-1), maxLinkingBackoffCount)+linkingQueryCount*candidate.queryDuration
+	// Hundreds of handshakes can delay a new holder's heartbeats, and the previous holder had no quorum.
+	isLinkingAfterPartition := l.partitionPassAt.After(l.progressAt) && now.Sub(l.partitionPassAt) < settleDuration
 	isNext := l.findNextStandby(now, false) == candidate
 	isHolderIsolated := l.findReach(l.holder) != nil && l.holder.reach.IsIsolated
 	switch {
-	case l.holder == nil && (candidate.hasLinks || heldDuration >= reconnectDuration):
+	case l.holder == nil && (candidate.hasLinks || heldDuration >= reconnectDuration && !isLinkingAfterPartition):
 		return "no node holds it"
-	case l.holder == nil:
+	case l.holder == nil, isLinkingAfterPartition:
 	case isNext && min(unblockedDuration, now.Sub(l.holder.heardAt)) >= silenceTimeout:
 		return "the holder is silent"
 	case !hasHadTimeToLink:
 	case isNext && l.shownBatch > l.progress.Batch && min(unblockedDuration, now.Sub(l.shownAt)) >= lagTimeout:
 		return reasonLag
 	case unblockedDuration >= silenceTimeout && l.isPartitionedFromQuorum(candidate):
-		return "rounds have stalled, and only the standby reaches a quorum"
+		return reasonPartition
 	case min(heldDuration, unblockedDuration, now.Sub(candidate.noBetterAt)) >= settleDuration:
 		return "rounds have stalled, and the standby is better connected"
 	case min(heldDuration, unblockedDuration, now.Sub(l.progressAt)) >= l.computeStallDelay(candidate, period) && l.findNextStandby(now, true) == candidate:
@@ -209,6 +214,8 @@ func (l *lease) handleHeartbeat(now time.Time, sender *contender, hasLinks bool,
 	switch reason {
 	case reasonLag:
 		l.lagPassCount++
+	case reasonPartition:
+		l.partitionPassAt = now
 	case reasonStall:
 		l.stallJitter = rand.N(computeStallTimeout(period))
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/wire"
 )
 
 func (f *leaseFixture) setReaches(primary, standby Reach) {
@@ -94,4 +96,16 @@ func TestQuickSurveyMovesLeaseAtOnceOnlyInNewPartition(t *testing.T) {
 	require.Zero(t, f.runUntilPass(time.Second, &f.standby, &f.primary))
 	f.setReaches(minority, majority)
 	require.Equal(t, settleDuration, f.runUntilPass(time.Minute, &f.standby, &f.primary), "after a heal")
+}
+
+func TestSilenceDoesNotUndoPassInPartitionUntilLinksHaveHadTime(t *testing.T) {
+	for hasProgress, expected := range map[bool]time.Duration{false: settleDuration, true: silenceTimeout} {
+		f := startLease(t)
+		f.setReaches(Reach{MemberCount: 2, IsQuick: true}, Reach{MemberCount: 3, HasQuorum: true, IsQuick: true})
+		require.Equal(t, heartbeatInterval, f.runUntilPass(time.Minute, &f.primary, &f.standby))
+		if hasProgress {
+			f.setProgress(f.now, wire.Progress{Round: 3, Batch: 2})
+		}
+		require.Equal(t, expected, f.runUntilPass(time.Minute, &f.primary), "hasProgress=%t", hasProgress)
+	}
 }
