@@ -17,6 +17,7 @@ func TestLongStallPollsEveryPeerAfterShortStallsExhaustedTheLimit(t *testing.T) 
 	}
 	now, requestCount := protocol.Instant{Monotonic: time.Hour}, 0
 	p := newPresence(Config{
+		DefersPolls: func(time.Duration, int) bool { return false },
 		IsLinked:    func(protocol.MemberID) bool { return true },
 		SendMessage: func(_ *wire.Message, recipients ...protocol.MemberID) { requestCount += len(recipients) },
 	})
