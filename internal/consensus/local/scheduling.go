@@ -9,7 +9,7 @@ const (
 	// toleratedLateness is the part of phaseMargin that is meant for the wait for a processor.
 	toleratedLateness = phaseMargin / 2
 	// A phase waits in about latenessFactor run queues, each as long as the one that delays a timer.
-	latenessFactor = 8
+	latenessFactor = 4
 	// These are in periods.
 	latenessLifetime   = 16
 	maxSchedulingDelay = 1.5

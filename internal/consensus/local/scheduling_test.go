@@ -19,7 +19,7 @@ func TestSchedulingDelayFollowsSecondLargestRecentLateness(t *testing.T) {
 		delayMillis, latenessMillis, expectedMillis time.Duration
 	}{
 		{"tolerated", 100, 25, 0}, {"tolerated again", 100, 25, 0}, {"one pause", 100, 3000, 0},
-		{"second late timer", 100, 35, 80}, {"later timer", 100, 75, 400}, {"limit", 100, 500, 750},
+		{"second late timer", 100, 35, 40}, {"later timer", 100, 75, 200}, {"limit", 100, 500, 750},
 		{"punctual timer", 7000, 0, 750}, {"expired", 1001, 0, 0},
 	} {
 		m.Latencies.Timer.DueAt = m.Now.Monotonic + step.delayMillis*time.Millisecond

@@ -108,6 +108,6 @@ func (o *oracle) computeQueuedAnchorAge(p *process, header *protocol.Header) tim
 	}
 	measured := (p.observed.signing.findSecondLongest() + p.observed.quorum.findSecondLongest()) * 14 / 10
 	// A member keeps a late step for 16 periods, and may prepare a header that it checked up to maxPeriodCount periods earlier.
-	scheduling := 8 * p.observed.timer.findSecondLargest(p.readClocks().Monotonic-(16+maxPeriodCount)*parameters.GetPeriod())
+	scheduling := 4 * p.observed.timer.findSecondLargest(p.readClocks().Monotonic-(16+maxPeriodCount)*parameters.GetPeriod())
 	return min(queueCount*max(scheduling, measured-declared), maxPeriodCount*parameters.GetPeriod())
 }
