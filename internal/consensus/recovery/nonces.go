@@ -55,8 +55,11 @@ func (r *Recovery) mayAnnounce() bool {
 
 func (r *Recovery) sendAnnouncement(peer *local.Peer, token uint64) {
 	m, state := r.member, r.announcements.peers.GetState(peer)
-	state.nextAt = m.Now.Monotonic + announcementInterval<<min(state.sentCount, maxAnnouncementBackoffCount)
-	state.sentCount++
+	// The repetition with a token belongs to the same attempt.
+	if token == 0 {
+		state.nextAt = m.Now.Monotonic + announcementInterval<<min(state.sentCount, maxAnnouncementBackoffCount)
+		state.sentCount++
+	}
 	m.SendStream(&wire.NonceAnnouncement{MemberSetHash: m.Verifier.MemberSetHash, LogNonce: r.getLogNonce(), Token: token, HasRemoteSigner: r.hasLease}, peer)
 }
 
