@@ -16,17 +16,17 @@ func TestSchedulingDelayFollowsSecondLargestRecentLateness(t *testing.T) {
 	m := &local.Member{State: safety.NewState(testnet.New(4, 1, protocol.GetDefaultParameters()).Trust, nil)}
 	for _, step := range []struct {
 		name                                        string
-		delayMillis, latenessMillis, expectedMillis time.Duration
+		delayMillis, latenessMillis, expectedMillis int
 	}{
 		{"tolerated", 100, 25, 0}, {"tolerated again", 100, 25, 0}, {"one pause", 100, 3000, 0},
 		{"second late timer", 100, 35, 40}, {"later timer", 100, 75, 200}, {"limit", 100, 500, 750},
 		{"punctual timer", 7000, 0, 750}, {"expired", 1001, 0, 0},
 	} {
-		m.Latencies.Timer.DueAt = m.Now.Monotonic + step.delayMillis*time.Millisecond
-		m.Now.Monotonic = m.Latencies.Timer.DueAt + step.latenessMillis*time.Millisecond
+		m.Latencies.Timer.DueAt = m.Now.Monotonic + time.Duration(step.delayMillis)*time.Millisecond
+		m.Now.Monotonic = m.Latencies.Timer.DueAt + time.Duration(step.latenessMillis)*time.Millisecond
 		// The second call stands for another event of the same step.
 		m.SampleLateness()
 		m.SampleLateness()
-		require.Equal(t, step.expectedMillis*time.Millisecond, m.GetSchedulingDelay(), step.name)
+		require.Equal(t, time.Duration(step.expectedMillis)*time.Millisecond, m.GetSchedulingDelay(), step.name)
 	}
 }
