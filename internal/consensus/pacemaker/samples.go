@@ -57,6 +57,10 @@ func (s *sampler) NoteRequested(voteType protocol.StatementType, round uint64) {
 	*s.getEntry(voteType, round) = voteTimes{round, s.member.Now.Monotonic, local.Never}
 }
 
+// NoteSkipAllowed restarts the signing sample of the skip vote at its first request to the signer.
+// A member that has just started or resumed withholds that request for up to a second, which is no signing latency.
+func (s *sampler) NoteSkipAllowed() { s.skip.requestedAt = s.member.Now.Monotonic }
+
 // NoteSigned samples the signing latency of this member's vote.
 func (s *sampler) NoteSigned(vote *protocol.Statement) {
 	if m, entry := s.member, s.getEntry(vote.Type, vote.Round); vote.Type != protocol.TypeCommit && entry.round == vote.Round && entry.sentAt == local.Never {

@@ -209,6 +209,9 @@ func (v *Voter) SkipRound(skipNumber int) {
 	if !v.maySkipWith(protocol.TypeSkip) {
 		return
 	}
+	if !v.votes.isSkipRequested {
+		v.pacemaker.NoteSkipAllowed()
+	}
 	v.votes.isSkipRequested = true
 	v.requestOrRepeatVote(protocol.TypeSkip, skipNumber)
 	if next := m.GetPeer(m.GetCoordinator(m.Round + 1)); v.attempt.Anchor != nil && v.mayAnchor() && next.IsLinked() && !m.IsConvicted(next.ID) {
