@@ -14,7 +14,7 @@ Two collapses had one shape: late batches were void, and void batches made the n
 A gateway now lowers its own priority. `SCHED_IDLE` protects a node best, but any busy process starves it, so the default is a nice value of +10,
 and `devnet` selects `idle` above 4 gateways for each core. With three busy loops on its three cores, `gateway-faults` still keeps every promise at the default.
 
-Priority alone did not help: on a quiet 32-core host, a stream had 18 batches in 80 slots (859581e8, before a rebase). The wrong guess was that the processor is the limit.
+Priority alone did not help: on a quiet 32-core host, a stream had 18 batches in 80 slots (daf51d40). The wrong guess was that the processor is the limit.
 
 ## Amplifiers
 
