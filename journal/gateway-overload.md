@@ -70,6 +70,24 @@ The erasure code's pools lost their buffers to other processors and to the colle
 | 260 kB | 2.61, 2.47, 2.47; 0.7 to 0.8 | 2.52, 2.28, 2.47; 0.43 |
 | 1.8 MB | 14.0, 15.9, 13.2; 5.5 to 8.8 | 12.0, 10.3, 11.1; 2.1 |
 
+## 300 gateways on one host
+
+These are single runs of 15 s at 2,000 entries a second, on a quiet 32-core host. The last two experiments were not merged.
+
+| Version | Entry p99 | Missed slots | Mean sync of a POST |
+| --- | --- | --- | --- |
+| f1235ca4 | 29.9 s | 9 | 174 ms |
+| the same on tmpfs | **1.6 s** | **0** | 0 |
+| batches and keys synced later, at random; 100 ms between a queue's syncs | 22.5 s | 0 | 216 ms |
+| that with the best-effort disk class instead of idle | not drained | about 14 | 351 ms |
+
+So the processor suffices, with 13 of 32 cores idle, and the syncs are the limit. Nodes make 4 in each slot and gateways about 5.5, or 5,700 a second in all.
+Two guesses were wrong. Bursts of batch writes are not the cause: 300 concurrent appends of 270 kB took 74 ms at p99. Nor is the device's request rate: it completed 28,000 small synced appends a second.
+
+Kernel stacks under load show the wait. Of 194 sampled threads in a sync of a node or gateway, 161 were in `wbt_wait`, 62 of them nodes'.
+Linux's writeback throttling admits only a few buffered writes at a time, before the I/O scheduler and whatever their priority. The other 33 waited for an inode's block.
+Turning it off (`wbt_lat_usec` 0) is a setting of the host, and was not tried. Direct I/O is exempt, but would rewrite the last block of acknowledged entries, and was not built.
+
 ## The tails of the fault scenarios
 
 Both are the outages themselves. By the time of acknowledgement:
