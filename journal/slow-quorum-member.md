@@ -29,6 +29,11 @@ On four real processes with 350 ms writes, the longest gap was 3.7, 2.9, 2.9 and
 
 `sim.SlowDiskThatQuorumAbruptlyNeedsCostsTimeInProportion` guards it. The cost: right after two outages in which the links stayed up, a silent coordinator can take 4 s instead of 0.5.
 
+## A stall that this caused
+
+In `adversary.MixMasksNoBehaviour`, seed 65, five members had measured two outages, and two restarted members had not. The five then waited 7 s for each commit certificate, while the two skipped each repeat after 0.5 s.
+The quorum needed all seven, so no commit or skip certificate supplied a new sample, and one batch took 28 s. A prepare phase that is eight times shorter than the skip latency now discards those samples, and that batch takes 4 s.
+
 ## Rejected
 
 | Rule | Result |

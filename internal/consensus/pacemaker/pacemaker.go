@@ -116,6 +116,7 @@ func (p *Pacemaker) StartRound() {
 	switch ended := m.FindCertificate(m.Round - 1); {
 	case ended == nil:
 	case ended.Type == protocol.TypePrepare:
+		p.notePrepared(ended.Round)
 		if p.NoteRequested(protocol.TypeCommit, ended.Round); p.HasSkipped(ended.Round) {
 			p.prematureSkipBatch = m.Head.Header.Batch + 1
 		}

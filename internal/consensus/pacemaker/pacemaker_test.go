@@ -273,6 +273,18 @@ func TestSkipVoteAfterRefusalIsTimedFromComplaintCertificate(t *testing.T) {
 	require.Equal(t, latency, f.member.GetSkipLatency())
 }
 
+func TestQuickPreparePhaseDiscardsSkipSamplesOfOutage(t *testing.T) {
+	const skipLatency = 1600 * time.Millisecond
+	for prepareLatency, expected := range map[time.Duration]time.Duration{skipLatency/8 - 1: 250 * time.Millisecond, skipLatency / 8: 2 * time.Second} {
+		f := newFixture()
+		f.failAttempts(2, skipLatency)
+		f.NoteRequested(protocol.TypePrepare, f.member.Round)
+		f.runFor(prepareLatency)
+		f.applyCertificate(protocol.TypePrepare, f.member.Round)
+		require.Equal(t, expected, f.member.GetPhaseTimeout(1), "prepareLatency=%s", prepareLatency)
+	}
+}
+
 func TestFourFailedRoundsStartBackoff(t *testing.T) {
 	for failureCount, expected := range map[uint64]time.Duration{3: phase, 4: 250 * time.Millisecond} {
 		f := newFixture()

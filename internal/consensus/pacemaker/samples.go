@@ -18,6 +18,9 @@ const (
 // skipSampleBatchCount is for how many batches the samples of skip votes count after the latest.
 const skipSampleBatchCount = 64
 
+// A prepare phase that is outageFactor times shorter than the skip votes' latency shows that those have measured an outage.
+const outageFactor = 8
+
 // voteTimes holds when this member's vote of round was requested and sent. sentAt is [local.Never] until then.
 type voteTimes struct {
 	round               uint64
@@ -102,6 +105,14 @@ func (s *sampler) addSkipSample(latency time.Duration) {
 	latencies.SkipEndBatch = batch + skipSampleBatchCount
 	latencies.Skip.AddSample(latency)
 	latencies.Quorum.AddSample(latency)
+}
+
+// notePrepared discards the skip samples of an outage. Members without them would skip each round
+// during this member's commit wait, and then no commit or skip certificate would supply new samples.
+func (s *sampler) notePrepared(round uint64) {
+	if m := s.member; s.prepare.round == round && outageFactor*(m.Now.Monotonic-s.prepare.requestedAt) < m.GetSkipLatency() {
+		m.Latencies.Skip = local.LatencyWindow{}
+	}
 }
 
 // discardPending keeps an outage out of the samples.
