@@ -240,6 +240,9 @@ func TestLargeSetBoundsFramesOfSingleNodes(t *testing.T) {
 
 	// The successors get skip votes only if the sums do not end the failed round.
 	for _, areSumsDropped := range []bool{false, true} {
+		// A fault during the commit phase would change the coordinator by a repeat, without a skip vote.
+		isDropped = nil
+		s.runFor(s.getPeriod() - s.now%s.getPeriod() + s.getPeriod()/2)
 		isDropped = func(from, _ protocol.MemberID, body wire.Body) bool {
 			_, isSum := body.(*wire.GroupSum)
 			return from == coordinator || isSum && areSumsDropped
