@@ -1,6 +1,7 @@
 package local
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -79,6 +80,11 @@ func (m *Member) GetTimeRule() safety.TimeRule {
 	rule := m.buildTimeRule(m.GetAttempt())
 	rule.AllowanceMillis = max(rule.AllowanceMillis, m.GetQueuedAnchorAge().Milliseconds())
 	return rule
+}
+
+// GetMaxAllowanceMillis returns the largest allowance of any attempt and queueing delay. Another member may have measured such a delay.
+func (m *Member) GetMaxAllowanceMillis() int64 {
+	return m.buildTimeRule(math.MaxUint64).AllowanceMillis
 }
 
 // computeCoveredDelay returns the longest trip for which the allowance of rule is meant.

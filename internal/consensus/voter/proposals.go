@@ -200,8 +200,9 @@ func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 	if !current.isFresh {
 		switch anchor := current.Anchor.TimeUnixMillis; {
 		case rule.FitsAnchor(proposed, min(anchor, clock)) && rule.IsFresh(proposed, max(anchor, clock)):
-		case !safety.IsAtMostAfter(proposed, clock, rule.GetMaxSpan()):
-			// No delay explains a time from the future.
+		case proposed == rule.SlotStartUnixMillis && !safety.IsAtMostAfter(proposed, clock, rule.GetMaxSpan()),
+			!safety.IsAtMostAfter(proposed, clock, rule.MaxErrorMillis+m.GetMaxAllowanceMillis()):
+			// No delay explains a time from the future, except that a coordinator postdates a late header by up to its own allowance.
 			return ReasonClockDisagreement
 		default:
 			return ReasonNetworkDelay
