@@ -305,3 +305,17 @@ func TestSlotOpensAfterTicketHold(t *testing.T) {
 	require.Equal(t, hold+2*phase, f.runFor(time.Second).complaint)
 	require.Equal(t, hold, f.Slot.OpensAt-f.Slot.HeadAt)
 }
+
+func TestSkipQuorumThatNeedsNewLinksGivesNoSample(t *testing.T) {
+	const latency = 450 * time.Millisecond
+	for newLinkCount, expected := range []time.Duration{latency, latency, 0} {
+		f := newFixture()
+		for range 2 {
+			for _, peer := range f.member.Others[:newLinkCount] {
+				peer.LinkChangedAt = f.member.Now.Monotonic
+			}
+			f.failAttempts(1, latency)
+		}
+		require.Equal(t, expected, f.member.GetSkipLatency(), "newLinkCount=%d", newLinkCount)
+	}
+}

@@ -21,6 +21,9 @@ const skipSampleBatchCount = 64
 // A prepare phase that is outageFactor times shorter than the skip votes' latency shows that those have measured an outage.
 const outageFactor = 8
 
+// A restarted member is linked for up to recoveryPeriodCount periods before it votes.
+const recoveryPeriodCount = 2
+
 // voteTimes holds when this member's vote of round was requested and sent. sentAt is [local.Never] until then.
 type voteTimes struct {
 	round               uint64
@@ -80,7 +83,7 @@ func (s *sampler) NoteSent(vote *protocol.Statement) {
 
 func (s *sampler) noteCertificate(voteType protocol.StatementType, round uint64) {
 	m, entry := s.member, s.getEntry(voteType, round)
-	if entry.round != round || voteType == protocol.TypeSkip && !s.isSkipQuorumTimed {
+	if entry.round != round || voteType == protocol.TypeSkip && (!s.isSkipQuorumTimed || s.needsNewLinks()) {
 		return
 	}
 	switch latency := max(0, m.Now.Monotonic-entry.sentAt); {
@@ -95,6 +98,14 @@ func (s *sampler) noteCertificate(voteType protocol.StatementType, round uint64)
 	default:
 		m.Latencies.Quorum.AddSample(latency)
 	}
+}
+
+// needsNewLinks reports whether the quorum of the skip vote may have waited for restarted members. That is an outage, and no latency.
+// Faulty members cannot cause it, because the honest ones are a quorum.
+func (s *sampler) needsNewLinks() bool {
+	m, linkedAfter := s.member, max(0, s.skip.requestedAt-s.member.ScalePeriod(recoveryPeriodCount))
+	settled := local.FilterPeers(m.Members, func(peer *local.Peer) bool { return peer.IsLinked() && peer.LinkChangedAt <= linkedAfter })
+	return len(settled) < m.Verifier.QuorumSize
 }
 
 func (s *sampler) addSkipSample(latency time.Duration) {
