@@ -55,9 +55,64 @@ The commit wait alone took the failed rounds of 16 members at one site, with syn
 
 ## Real processes
 
-**They miss the goal.** 120 processes of the shipped binary were confined to one core with `taskset` for 20 s, in three alternating runs of each commit. 929a8fa certified 1, 1 and 1 of
+**With that rule alone they missed the goal.** 120 processes of the shipped binary were confined to one core with `taskset` for 20 s, in three alternating runs of each commit. 929a8fa certified 1, 1 and 1 of
 the 40 slots, and 5a3d1ac 4, 5 and 4. Both had their full pace 3 s afterwards. A healthy slot took at least 1.2 s of CPU time on 32 cores, so the ideal is about 16, or more if one core
 works more efficiently. These runs were not traced. The simulator's core serves work in order of arrival, whereas Linux gives the coordinator only an equal share: one of its passes took 1.5 s in the first trace.
+
+## The scheduling delay
+
+A profile of that core had under a fifth in cryptography. Counters of received frames, per member and slot, and round traces gave four causes.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Stalled nodes polled all peers, for the trace and for the isolation check. | 11 to 20 of 32 to 41 frames | The polls wait while the node's timers are late: 0.3 frames. |
+| A fetched certificate overtook the coordinator's copy, so the member subscribed to its relays. | 9.8 certificates instead of 2, for 32 s after an overload or a slow start | A copy that follows within the claim delay excuses the coordinator. One later run still had 8.7 after its start. |
+| The timeouts grew only after failed rounds. | The first three rounds failed, at 3 s of CPU time each, against 0.8 s for a batch. | The lateness of the member's own timers extends its deadlines. |
+| The coordinator signed its proposal 600 to 850 ms after dating it, behind the 119 members that its certificate had woken. | Most refusals were `network_delay`. | It dates by twice the head's commit phase, up to the scheduling delay. |
+
+Batches of 40 slots, in single runs on a host with other jobs. From the fourth row the data was on tmpfs, because parallel runs saturated the disk.
+
+| Build | Batches |
+| --- | --- |
+| f4e6cd8e | 4, 4, 4 |
+| with the subscription rule | 7 |
+| with a first version of the deferred polls | 2, 2 |
+| with the deferred polls | 5 |
+| lateness added to the phase timeout itself | 3 to 18 in five settings. Headers stayed postdated afterwards: 3 to 6 batches in 6 slots. |
+| lateness only in deadlines and the allowance; dating unchanged | 2, 10 |
+| with dating by the commit phase; 50 ms of lateness tolerated | 11, 13, 14, 12, 12, 18 |
+| 25 ms tolerated; a factor of 8, or of 4 (chosen) | 17, 12; 15, 18 |
+
+So the first two changes save frames but show no gain in batches by themselves. A factor of 8 made silent coordinators too costly in the simulator: 66% of the ideal at one site.
+The simulator's oracle now measures the same lateness from outside, because the allowance follows it.
+
+The final comparison ran f4e6cd8e and 6f51969d side by side on tmpfs. The ideal is 20 s divided by the CPU time of a healthy batch in the same run.
+
+| Commit | Batches | Share of the ideal | Batches in 6 slots, from 3 s afterwards |
+| --- | --- | --- | --- |
+| f4e6cd8e | 7, 2; a third run lost its ports to a test | 31, 8% | 7, 5 |
+| 6f51969d | 17, 21, 17 | 77, 77, **69%** | 6, 6, 6 |
+
+An intermediate build still received 1.5 times the healthy frames. A third were evidence, probably the gossip of failed rounds' proposals, and a fifth were clock samples. Both serve promises, so they are not deferred.
+
+### Still open: a packet cap with a bare quorum
+
+With a third silent, seeds 1 and 2 give 61 and 70% of the ideal at a capacity of 70%, and 49 and 16% at 50%. At 30% both miss the recovery within 3 s; seed 1 took 6.7 s. With nobody silent they give 91 to 120%.
+No timer is late there, so the scheduling delay does not apply. In the trace of seed 2, the quorum needs every honest member, so a round fails whenever one reads its proposal stale.
+The successors may be silent, and each then costs 3.3 s at a phase timeout of about 1 s. Staggering the congestion delay by member index gave 46 and 46% at 50%, lost up to 16 points with nobody silent, and was dropped.
+
+### The CPU time of a healthy slot
+
+It did not fall. `laketon-lab bench --members 300 --duration 15s`, alternating:
+
+| Commit | CPU per member and slot, ms | Wait p50, ms | Wait p99, ms |
+| --- | --- | --- | --- |
+| f4e6cd8e | 7.98, 8.12, 8.15 | 34, 31, 25 | 67, 50, 44 |
+| 6f51969d | 8.11, 8.21, 8.43 | 32, 27, 27 | 69, 40, 47 |
+
+In a profile of 60 of the 300, cryptography took 44%, or 3.6 ms, so 4.5 ms would leave 0.9 for all the rest. The signers changed between certificates, so the cached Miller lines were of no use.
+The scheduler and the monitor thread took 12%, the links 8%, the vote log 6%, the archive 5%, the evidence service 5% and garbage collection 3%. No call path stood out as a duplicate verification.
+The tracer took 1.1% in that run, in which many batches were late, and the observations under 0.1%. Neither was measured by removing it.
 
 ## Costs and rejected options
 
@@ -66,3 +121,4 @@ works more efficiently. These runs were not traced. The simulator's core serves 
 - Counting the backoff's constant in `Q` gained up to 11 points under a packet cap. But faulty members can cause a backoff, and would slow all loss repair for 1,024 batches.
 - The higher limit outside the backoff gained about 10 points at a capacity of 30%, and would double what faulty members can train without a failed round.
 - Dating a header another `Q/2` ahead changed nothing.
+- The scheduling delay also extends the wait for a paused or silent coordinator, by up to 1.5 periods a phase. A flood that starves a node of CPU time can cause that.

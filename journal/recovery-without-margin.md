@@ -38,3 +38,28 @@ Holders now announce their nodes over the links, and relay those announcements a
 
 The two runs at 300 are not comparable: steal was 21 to 57% during the start of the first, and 1 to 6% in the second. A quick survey, with a TCP connection to every node, took 1.2 to 3.6 s
 on the saturated host, and 16 of 148 counted no quorum. That quorum needs all 99. Whether the new holders would then link in time was not examined.
+
+## All 99 standbys
+
+These runs have the scenario's first two faults, with the partition at 14 s, so that the standbys had started. Each is one run of 300 members on a host with other jobs, which used a quarter to two thirds of it.
+
+| Adds | Leases passed by the quick survey | Then |
+| --- | --- | --- |
+| queries catch up after a late wake-up; the timeout runs from the latest answer | 98, after 2.9 to 3.9 s | 42 passes for silence, mostly during the handshakes; no batch in 16 s |
+| no pass for 6 s after that one; the former holder surveys 3 s later | 15 | most standbys counted 199 of 200 |
+| a standby near a quorum tries twice more | 97, after 2.9 to 4.1 s | one starved standby counted 56, because its timer ran before its sockets were read |
+| the timeout counts ticks | 99, after 2.5 to 3.1 s | 15 leases moved again at 7 to 10 s; no batch in 16 s |
+| the same again | 98, after 2.5 to 3.0 s | a batch after **9.4 s** |
+
+So the leases pass in about 3 s, but batches do not resume by then. The new holders need about 15,000 handshakes on the one host, each with a remote signature. That phase was not profiled.
+
+## A restart is no latency
+
+After d9e8a983, three restarts of two members among 13 of 18 cost 3 or more slots at least once in 8 of 16 runs, and 13 slots at worst. f4e6cd8e did so in none of 13.
+The skip quorums had waited about 450 ms for the restarted members, and two such samples raised the phase timeout. In one trace a postdated header then found no quorum: the restarted members had no samples, and so a smaller allowance.
+
+| Rule | Runs with 3 or more slots |
+| --- | --- |
+| no sample for four periods after the loss of a linked quorum | 6 of 33: a quick restart often shows no loss |
+| a quick prepare phase discards the samples | 7 of 12 |
+| no sample unless a quorum was linked for two periods before (chosen) | 1 of 24 alone, and 2 of 12 with the previous rule; never over 3 slots |
