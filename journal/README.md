@@ -24,6 +24,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Recording a seal in the next header](early-seals.md)
 - [Format version 2](format-version-2.md)
 - [Group collectors](group-collectors.md)
+- [Frames of single nodes above 384 members](large-sets.md)
 - [Overload that costs only its share](overload.md)
 
 ## Restarts and signers

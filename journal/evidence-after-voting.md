@@ -50,6 +50,18 @@ The checker counts a proof when its client has fetched it, so polling every 5 s 
 Five of the six miss the limit of twice the earlier p99. On a host shared with other jobs the deadline is missed either way: 12.8 s and 8 slots at 5 s, and 11.0 s and 13 slots at 1 s.
 There `evidence-storm` had its last proof 0, 0 and 1.8 s after the heal. Its third run, beside the whole test suite, failed the limits on served slots.
 
+## Fewer replacements of the proofs' file
+
+On a busy host the flood's first late step was delivery, with 1,200 threads blocked on the disk; that run missed 8 slots and had its last proof after 8.4 s.
+A node replaces the file of proofs and its copy, with four syncs, up to four times a second. Alternating runs on an idle machine of 32 cores, none of which missed a slot:
+
+| `minFindingsInterval` | Last proof, s | Wait p99 in the flood / before it, ms | Longest wait, ms |
+| --- | --- | --- | --- |
+| 250 ms | 6.0, 6.2, 6.4 | 102 / 74, **938 / 53**, 90 / 66 | 290, 979, 219 |
+| 1 s | 7.1, 7.2, 7.1 | 65 / 55, **332 / 52**, 87 / 54 | 116, 491, 133 |
+
+Each misses the limit of twice the earlier p99 in one run of three. The longer interval also takes a quarter of the proof deadline's margin, so 250 ms stays.
+
 ## Quadratic traffic that remains
 
 **Carry requests cannot go to a verifiable sample.** A coordinator chooses `q` anchors, so it can leave out any known sample of up to `n - q` members. A secret sample fails too:

@@ -94,5 +94,5 @@ The simulator's many refused time requests with a silent third were those of the
 - With `f` liars, all collectors of a group lie in about one epoch of 729. The members then fall back to the coordinator, which can cost one slot, or two if anchors fall back separately.
 - Sums from the impaired members' groups come in several steps, so a collector at six sites receives 185 a slot, against 26 in three regions.
 - A single group of 300 still searches all 300 shares for forgers.
-- Members bypass their collectors for 32 periods or more after any late proposal, also one that a dead coordinator or the start has caused.
+- Members bypassed their collectors for 32 periods or more after any late proposal. [A later change](large-sets.md) shortened that.
 - A chained anchor, and any anchor of a retry, goes directly to the coordinator.

@@ -22,3 +22,14 @@ Three alternating runs on an otherwise idle machine of 32 cores, each ended afte
 | both changes | 3, 2, 3 | under 500 | 76, 83, 88 | 28, 31, 27 |
 
 **The target of 60 s is missed.** A node has 900 links after 40 s, but the cores stay saturated, and so the disk throttled, for another 30 s.
+
+## Evidence during the start
+
+A profile at 650 members showed why. The first rounds stall while the disk is throttled, so their votes become claims, and evidence took 51% of the CPU.
+`findConflicts` alone took 29%: it searched the records once for each signer of a claim.
+
+3. A claim with many signers is compared with the records in one pass.
+4. Above 384 members, an abstention begins its rotation through all members later, because each holder sends its claim to everyone.
+
+Together, in one run each on a busy host, `findConflicts` fell to 5% and evidence to 36%, and 650 members were ready after 48 s instead of 52.
+1,000 were not timed again. The rest of that evidence work is mostly frames.
