@@ -18,17 +18,52 @@ The first 20 or so also shared a disk on which `fdatasync` took 0.5 to 7 s. Fift
 | the same, in 1 of 213 to 967 | `pace-region-cut-off`, `peak-coordinator-killed`, `peak-coordinator-paused`, `lying-members-default` | 366 to 688 ms late; the last ran on the slow disk and was not traced | see below |
 | `acknowledged_entries_final` failed or had no case; once `lowest_ticket` | all five `gateway-*` | 1 to 56% of the slots were served | passed at f1235ca4, one at a time beside three others |
 
+Nine `pace-*` scenarios ran for 120 s instead of 500, and the others for their committed length. The two `scale-thousand-*` had 31 members, and those of at most 34 kept their size.
+Those nine and both `slowdown-processors-*` ran at 53086747, and `pace-lying-coordinators` at 7e138e2c. `rolling-upgrade` went from the release to itself.
+
 `evidence-once` has five groups of liars, so it refuses 12 members. It passed with 22.
 `hosts-combined` passed with 60 members on 60 network namespaces at f1235ca4.
 **`hosts-gateways` failed** `acknowledged_entries_final` there: 31 of 41 firms ended with a backlog, and one had 6,586 of its 15,883 entries final.
 
+## At 300 members
+
+Each ran once as committed, with its limits, on all 32 cores. Other work ran beside it and had equal priority, because the kernel's autogroups confine `nice` to one session.
+
+| Scenario | Commit | Cores of the run, of other work, stolen | Result |
+| --- | --- | --- | --- |
+| `key-on-both-sides` | 7e138e2c | 10.7, 9.5, 0.1 | passed |
+| `evidence-once` | 7e138e2c | 9.4, 16.0, 0.3 | passed |
+| `disk-faults` | 7e138e2c | 7.8, 10.1, 0.1 | passed |
+| `leader-failure` | 7e138e2c | 8.0, 10.3, 0.3 | passed |
+| `hosts-power-loss` | 7e138e2c | 10.0, 9.5, 0.4 | **21 of the first 70 slots missed,** during the crash loops, where the limit is 0. The last 30 were all served. |
+| `coordinator-failure` | f4e6cd8e | not measured | **4 slots missed** in five kills, where the limit is 0. One kill took five rounds and 2.5 s. The pauses kept their limits. |
+| `split-partition` | f4e6cd8e | not measured | **Current 4.9 s after the heal,** where the limit is 3, after five rounds |
+| `crash-loops` | f4e6cd8e | not measured | **6 slots missed and 51% served** from 16 s after the last power loss, where the limits are 0 and 99%. It also missed the default limits on the served share. |
+
+All eight kept every promise. The last three overlapped seven small runs. Contention is the likely cause of the four misses, but no run on an idle host confirms that.
+No other scenario ran at 300 or 1,000 members in this check; [Performance](../docs/performance.md) has the runs on several machines.
+
 ## An upgrade from 24168be
 
 Seven members of 24168be, two with remote signers, and an observer made a history with seals, a conviction and five handovers.
-They switched to f4e6cd8e, approved version 2 and `max_batch_mib`, and ran gateways under [13 faults](independent-check-version-2.md#histories-at-5509d724).
-All streams were equal, with each of 33,869 entries once and in order.
+They switched to 7f52fded, approved version 2 and `max_batch_mib`, and ran gateways under [13 faults](independent-check-version-2.md#histories-at-5509d724).
+All streams were equal, with each of 33,515 entries once and in order. Two runs at f4e6cd8e passed too, one with all of these checks.
 
-- The bundles of all seven nodes, the observer and a stopped node's directory, from batch 1 to 335, pass `laketon audit --all-signatures` under one checkpoint.
-- That report agrees with the old release's own report on its 115 batches and the conviction, with the submitted seals, and with the stream's status and time of every batch.
+- The bundles of all seven nodes, the observer and a stopped node's directory, from batch 1 to 332, pass `laketon audit --all-signatures` under one checkpoint.
+- That report agrees with the old release's own report on its 116 batches and the conviction, with the submitted seals, and with the stream's status and time of every batch.
 - Both verifiers accept three of these bundles, with and without the checkpoint, together with the old proof, the old receipt, the seals and 40 entry proofs. Both accept the old release's bundle.
 - Both refuse the bundle with one changed bit in a header of the old release, after the switch, or with gateways.
+
+A first version of the comparison failed on its own assumption: a directory's bundle also has the headers after the checkpoint, and so closes the last seal.
+
+## From a fresh clone
+
+At 7f52fded, the README's `devnet` command printed 21 verified batches, and `.ci/steps/release` passed, which runs the installed binary and the release archive outside the checkout.
+`go test ./...` was not run from that clone.
+
+## A postdated header is no disagreement of clocks
+
+With a bare quorum whose processes pause for 0.3 to 0.6 s, 8 of 16 runs reported `clock_disagreement` although all read one clock.
+Each refused header lay 378 to 734 ms in the future. A coordinator postdates a late header by up to its allowance, which depends on the queues that it has measured, but the voter compared with its own.
+It now gives that reason only for a slot's start, or beyond the largest allowance. The refusal is unchanged. Then 0 of 16 runs reported it, and `time-drift` still does.
+The cost: a voter whose clock lags by under 2.25 s calls a late header `network_delay`.
