@@ -88,6 +88,10 @@ Kernel stacks under load show the wait. Of 194 sampled threads in a sync of a no
 Linux's writeback throttling admits only a few buffered writes at a time, before the I/O scheduler and whatever their priority. The other 33 waited for an inode's block.
 Turning it off (`wbt_lat_usec` 0) is a setting of the host, and was not tried. Direct I/O is exempt, but would rewrite the last block of acknowledged entries, and was not built.
 
+The stacks are from one run of the final gateway code on a host with other work. It had 72 batches in 80 slots, and had not drained 20 s after the load. Three runs of the final code were not made.
+
+At 31 firms and 25,000 a second, three runs of 30 s at 6f51969d each had a p50 of 0.80 s, a p99 of 1.08 s, no void batch and no missed slot. The gateways took 5.5 to 6.2 cores.
+
 ## The tails of the fault scenarios
 
 Both are the outages themselves. By the time of acknowledgement:
