@@ -152,3 +152,23 @@ func TestLongRunWithLiarsServesEverySlot(t *testing.T) {
 		})
 	}
 }
+
+// Members withhold their skip votes for a second after a start or a long pause. That is no signing latency.
+func TestWithheldSkipVotesDoNotRaisePhaseTimeout(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 7)
+	engine := s.members[0].processes[0].engine
+	var longestTimeout time.Duration
+	initialTimeout := engine.GetPhaseTimeout()
+	for range 2 {
+		for _, m := range s.members {
+			m.processes[0].pauseProcess(30 * time.Second)
+		}
+		batch := s.oracle.getCommittedCount() + 2
+		require.True(t, s.runUntil(time.Minute, func() bool {
+			longestTimeout = max(longestTimeout, engine.GetPhaseTimeout())
+			return s.members[0].isVotingAt(batch)
+		}), s.violation)
+	}
+	require.Less(t, longestTimeout, 4*initialTimeout)
+}

@@ -127,11 +127,3 @@ func TestSeeds(t *testing.T) {
 func TestCombinedSeeds(t *testing.T) {
 	runSeeds(t, *firstSeed, (*seedCount+4)/5, selection{memberCount: *memberCount, behaviours: *behaviours, faults: *faults, isCombined: true})
 }
-
-// In this seed, all members withhold a skip vote after their start and again after a pause. Counted as
-// signing latency, those two delays made the next header 1.1 s later than its anchors.
-func TestWithheldSkipVotesDoNotPostdateHeaders(t *testing.T) {
-	t.Parallel()
-	_, err := New(selection{hasMemberChanges: true}.generateScenario(571)).Run()
-	require.NoError(t, err)
-}
