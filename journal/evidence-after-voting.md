@@ -62,6 +62,9 @@ A node replaces the file of proofs and its copy, with four syncs, up to four tim
 
 Each misses the limit of twice the earlier p99 in one run of three. The longer interval also takes a quarter of the proof deadline's margin, so 250 ms stays.
 
+One run of `evidence-storm` at 75d0248, beside other jobs, had its last proof 1.9 s after the heal and met the scenario's own limits. It missed the default limit
+of 95% served under honest coordinators, with 89%: after the heal, batches were late until 36.5 s.
+
 ## Quadratic traffic that remains
 
 **Carry requests cannot go to a verifiable sample.** A coordinator chooses `q` anchors, so it can leave out any known sample of up to `n - q` members. A secret sample fails too:

@@ -22,8 +22,8 @@ They apply only above 384 members, except the last.
 
 | Change | Effect |
 | --- | --- |
-| 1. Further copies of a ticket go to a sample of 32 | 1,000 healthy, 10 slots: the busiest node fell from 3,047 to 1,125 frames. No other change acts in that run. |
-| 2. The anchors' bypass begins with 2 periods, and decays | 3,000 healthy: the coordinator fell from 7,024 to 2,227 frames. Change 1 does not act on a coordinator. |
+| 1. Further copies of a ticket go to a sample of 32 | 1,000 healthy, 10 slots: the busiest node fell from 3,047 to 1,125 frames. No other change acts in that run. In 60 slots the maximum was 2,125, at a collector that announced a ticket. |
+| 2. The anchors' bypass begins with 2 periods, and decays | 3,000 healthy: the coordinator fell from 7,024 to 2,227 frames. That run had all changes, but no anchor went directly. A leader's ticket and seal were still 6,117. |
 | 3. Successors get skip votes only on a retry, and early anchors once | Not run alone. With 1, 2 and a first form of 4, the first successor's worst slot fell from 14,415 to 8,475 frames. |
 | 4. No repeated anchor once the proposal is known, and no answer to one while TCP delivers the own copy | Not run alone. |
 | 5. A direct anchor goes out once, and the bundles are its second copy | Alone, at 250 machines: a round that had failed in two runs while all liars were late succeeded. |
@@ -54,6 +54,6 @@ Once, such a failure split the next round between skip and commit votes, which c
 | --- | --- |
 | Tickets and seals through relays | It alone gets every slot below `n` frames, but makes the lowest-ticket and seal promises depend on the relays. A leader's ticket and seal are `2n` frames within about one period. |
 | Fewer carry replies | A reply answers one request, so it amplifies nothing, but 333 liars get 210,000. A faulty coordinator can give a path to one honest carrier only, so any sample or rate limit weakens the censorship guarantee. |
-| Claims through relays | Evidence was 10 to 14 frames at a member in a slot, and in no failed slot among the largest kinds at the coordinator. |
+| Claims through relays | A member received only 8 to 14 evidence frames in a slot, of about 100. |
 | The coordinator asks for missing votes | In a burst all are missing, so it would ask everyone. |
 | A stamp path in a datagram of its own | It would cut the coordinator's fan-out from about 3,000 packets to 1,000. There was no time to build it. |
