@@ -110,6 +110,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [What one round for all hosts, the evidence table and the switch cost](costs-after-24168be.md)
 - [Runs of 300 and 1,000 members, up to commit 24168be](figures-until-24168be.md)
 - [Figures of the commits after 24168be](figures-after-24168be.md)
+- [Commit 7ba868cf beside adf0ba4 and 24168be](final-figures.md)
 - [Checking "never early", and comparing with an old release](companion-figures.md)
 - [The simulator's CPU model and packet caps](simulator-calibration.md)
 - [The early round on separate machines](early-round-on-machines.md)

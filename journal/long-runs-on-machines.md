@@ -35,6 +35,7 @@ The rest is the trip. A quorum of 200 needs every member of two regions or the s
 | --- | --- | --- |
 | `pace-lying-coordinators` without independent loss, f4e6cd8e | 80% served; p50 280 ms; 86% under honest coordinators | The liars withhold their votes, so each phase needs 200 of 201 members, and waited 100 to 200 ms for the machine with 62% of steal. Rounds of 400 to 480 ms drained a delay of one slot only in seven. |
 | `gateway-regions`, f4e6cd8e | 4,000 of 15,000 entries a second; 55 void batches in 60 slots | Entries of a void batch made the next one larger. Each gateway still received 6 to 9 MB a second. |
+| the same at f1235ca4, with congestion control | about 8,500 of 15,000 a second, and 4,500 with 99 censors; at 7,500, p50 1.4 s and p99 6.3 s from acknowledgement to stream; no missed slot | Leaders collected for 210 to 430 ms, and needed 150 to 400 more for 2 to 3 MB. The largest firms' runs missed the collection. The nodes' p99 was 152 to 211 ms, against 97 without gateways. |
 | `hosts-combined`, f4e6cd8e | every promise held; 74% served after a power loss of three machines | [expelled members were not readmitted](bug-skipped-rounds-prolong-expulsion.md) |
 | `hosts-gateways`, ab1ab3e8 | identical streams, in order; 48 of 201 firms still had a backlog at the end | 89 of 153 batches were void. The checker also judged the streams of applications that a real power loss had ended, which is fixed. |
 
