@@ -113,6 +113,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Commit 7ba868cf beside adf0ba4 and 24168be](final-figures.md)
 - [Checking "never early", and comparing with an old release](companion-figures.md)
 - [The simulator's CPU model and packet caps](simulator-calibration.md)
+- [The simulated table, and its misses](simulated-table.md)
 - [The early round on separate machines](early-round-on-machines.md)
 - [Long runs on separate machines](long-runs-on-machines.md)
 - [Long runs on separate machines, and where their tail arises](long-runs-on-machines.md)
