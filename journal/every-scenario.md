@@ -15,7 +15,7 @@ The first 20 or so also shared a disk on which `fdatasync` took 0.5 to 7 s. Fift
 | --- | --- | --- | --- |
 | `progress`; `evidence_complete` at 11.9 s | `leader-failure`; `evidence-no-quorum` | the disk; the first one's nodes reported `vote_log_slow` | passed at 53086747, three at once |
 | `lowest_ticket`, in 1 of 80 to 234 batches; once `stall_reported` | `pace-coordinator-killed`, `pace-coordinator-paused`, `scale-request-overload`, `time-requests-load` | the member's trace shows the previous batch 487 to 735 ms late, so it did not run when its ticket was due | likewise |
-| the same, in 1 of 213 to 967 | `pace-region-cut-off`, `peak-coordinator-killed`, `peak-coordinator-paused`, `lying-members-default` | 366 to 688 ms late; the last ran on the slow disk and was not traced | see below |
+| the same, in 1 of 213 to 967 | `pace-region-cut-off`, `peak-coordinator-killed`, `peak-coordinator-paused`, `lying-members-default` | 366 to 688 ms late; the last ran on the slow disk and was not traced | passed for 90 s in the final pass |
 | `acknowledged_entries_final` failed or had no case; once `lowest_ticket` | all five `gateway-*` | 1 to 56% of the slots were served | passed at f1235ca4, one at a time beside three others |
 
 Nine `pace-*` scenarios ran for 120 s instead of 500, and the others for their committed length. The two `scale-thousand-*` had 31 members, and those of at most 34 kept their size.
@@ -24,6 +24,38 @@ Those nine and both `slowdown-processors-*` ran at 53086747, and `pace-lying-coo
 `evidence-once` has five groups of liars, so it refuses 12 members. It passed with 22.
 `hosts-combined` passed with 60 members on 60 network namespaces at f1235ca4.
 **`hosts-gateways` failed** `acknowledged_entries_final` there: 31 of 41 firms ended with a backlog, and one had 6,586 of its 15,883 entries final.
+
+## Final pass at 7f52fded
+
+76 of the 78 scenarios ran, six at once on eight cores beside the reproductions below. `hosts-combined` and `hosts-gateways` were not repeated.
+Sizes were as in the first pass, with 12 members for `scale-thousand-*`. These were shortened:
+
+- to 90 s: `lying-members`, `lying-members-default`, the three `*long-partition`, `rolling-upgrade`, `time-requests-censored`, `pace-region-cut-off` and both `peak-coordinator-*`
+- to 40 s: the other `pace-*`, `peak-*`, `slowdown-*` and `scale-thousand-*`, except `pace-one-site`
+
+67 passed, both controls failed as they must, and none had a wrong answer. Seven failed:
+
+| Scenario | Failure | Cause | Repeated |
+| --- | --- | --- | --- |
+| `gateway-faults` | **the busiest firm ended with 6,461 of 6,989 entries final** | 42 void batches; probably the [size limit](../docs/known-issues.md) that they trigger | 4 of 4 passed, with an entry p99 of 11 to 25 s |
+| `gateway-six-sites` | **likewise 3,361 of 3,632** | 23 void batches | no |
+| `scale-request-overload` | `lowest_ticket` in 1 of 85 batches | the member's previous batch was 500 ms late | passed |
+| `pace-silent-loss`, `slowdown-network-abrupt` | `progress` | nine more clusters had just started on those cores, and two other scenarios served under 2% | both passed |
+| `evidence-long-partition` | no case of `evidence_complete` | probably the shortening, which leaves under 10 s after the heal | no; it passed at its committed length in the first pass |
+| `evidence-no-conflict` | no case of `evidence_complete` | not found. The one conflict was delivered and proved. | **the same again**; it had a case in the first pass |
+
+## Reproductions of earlier bugs
+
+138 of 144 scripts held at 7e138e2c, and 138 at 7f52fded, on busy cores. Three had [an adapted set-up](independent-check-version-2.md#reproductions-of-earlier-bugs), and the history checker was the one for version 2.
+
+| Script | 7e138e2c | 7f52fded |
+| --- | --- | --- |
+| `clock_disagreement` with one shared clock | failed | held after [a fix](#a-postdated-header-is-no-disagreement-of-clocks) |
+| Two restarts without a margin cost under 3 slots | failed 4 of 4, with up to 11 | **failed 4 of 4, with 3 or 4.** Beside three of those it held 3 of 3 at f4e6cd8e. It held 1 of 3 at both 53086747 and f1235ca4. |
+| Withheld votes in the quorum margin | no verdict: a liar coordinated | **read 9 instead of 0 once,** 0 once, and had no verdict twice. It read 10 once at f4e6cd8e. These liars vote for a lying coordinator, which probably held the role within the sampled minute. |
+| A killed coordinator at 220 ms | 2 of 20 kills cost a slot | held |
+| A forged conviction under a checkpoint; a wrong encoding in the TypeScript client | held | a timeout in the set-up; 8 of 15 batches void. Each then held twice. |
+| The clock step of 25 h; the slow flush | no verdict, as before | no verdict |
 
 ## At 300 members
 
