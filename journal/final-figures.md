@@ -19,3 +19,7 @@ with 6 to 20% of steal. With 150 members they served 100%, 100% and 95%, so the 
 
 **Lying coordinators miss their target without steal too.** In both runs of 40 slots at 150 members, about two slots were late. They have no traces.
 [A traced run on separate machines](long-runs-on-machines.md) showed liars that kept their role for five to eight slots while their batches took 380 to 430 ms.
+
+**Three single runs were worse than [earlier ones](figures-after-24168be.md), and none was traced or repeated.** The observer answered 99.3% of 20,000 requests a second at a p99 of 4.6 s,
+but all of them within 0.66 s in the next case, which adds subscribers. The switch took 16.2 s instead of 11.8 to 14.8. At 100,000 requests a second, 6 of 30 slots were missed instead of none.
+The last two had 9% and 6% of steal.
