@@ -189,3 +189,32 @@ the whole cache, and the last two also hash their file of handovers. A checkpoin
 The figures for `status`, `time` and `stamp` with the cache are of commit 4b3e426, and exclude the download of all handovers that these commands make.
 
 `BenchmarkRefetch` in `internal/replica` measures the requester alone, on the directory that its flag `-old-network` names.
+
+## Across regions at be4ed232
+
+300 members run on 30 virtual machines of 4 vCPUs, which also run the clients. The machines differ in speed by up to a factor of two, and a user-space tunnel joins them.
+Each ran `laketon-lab host scenarios/NAME.json --duration 90s` at commit be4ed232, or a few commits later for six sites; [the lab](../docs/lab.md#pace-and-scale) defines the scenarios.
+A row is one run of 180 slots, which cannot show a share of 99.9%. Commit 24168be then ran 90 slots on the same machines. Times are in ms, and bold figures miss their targets.
+
+| Scenario | Target p99 | Served | Wait p50 / p99 | 24168be: served; p50 / p99 |
+| --- | --- | --- | --- | --- |
+| `pace-healthy` | 70 | 100% | 46 / **92** | 100%; 156 / 236 |
+| `pace-silent-both-losses` | 120 | 100% | 62 / 117 | 100%; 236 / 303 |
+| `pace-liars-both-losses`; no liar coordinated | 200 | 100% | 66 / 129 | 100%; 247 / 328 |
+| `peak-london-down` | 350 | **99.4%** | 245 / **458** | 3.6%; 2,285 / 3,785 |
+
+No promise broke, and no certificate preceded its time. The time's age on delivery equalled the wait, and each site led its share of the batches, within chance.
+
+| Scenario | Worst site; member, p99 | Longest gap | Time request p50 / p99 | Final seal p50 / p99 | Requests answered | Frames a slot, mean / max | CPU, mean / max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `pace-healthy` | 106; 156 | 601 | 516 / 770 | 546 / 592 | 100% | 120 / 1,573 | 3% / 12% |
+| the same at 24168be | 250; 406 | 670 | 475 / 737 | 1,156 / 1,236 | 100% | 271 / 4,596 | 4% / 27% |
+| `pace-silent-both-losses` | 124; 178 | 634 | 541 / 786 | 562 / **1,059** | 100% | 126 / 1,320 | 3% / 13% |
+| `pace-liars-both-losses` | 134; 206 | 673 | 557 / **819** | 566 / **651** | 100% | 165 / 445 | 5% / **87%** |
+| `peak-london-down` | **589**; 820 | 1,040 | 950 / **1,475** | 1,233 / 1,437 | 74% | 208 / 2,674 | 7% / 53% |
+
+- In the healthy run, a quorum sent its commit votes within 1 ms of each slot's start. The three fastest machines had at most 1% steal time and a p95 of 45 ms; the five slowest had 6 to 18%.
+- Without London, the round outlasts its lead by about 120 ms, and one machine had 65% steal time. Of the requests, 23% went to London and 2.4% were refused for overload.
+- Under attack, one member used a whole core. An endless loop on forged shares has since been fixed, but the run was not repeated.
+
+[journal/early-round-on-machines.md](early-round-on-machines.md) has the traces.

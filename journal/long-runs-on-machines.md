@@ -41,3 +41,12 @@ The rest is the trip. A quorum of 200 needs every member of two regions or the s
 
 Two mistakes were in the method. Some clocks drifted by 10 ms in four minutes, so later runs slew them every 5 s, which holds them within 1 ms.
 And a run that started while its predecessor with the same genesis was ending never certified a batch: its members saw their own later votes, and rightly reported a lost vote log.
+
+## The final runs
+
+[Performance](../docs/performance.md#across-regions) has the runs of 7ba868cf. Seven sets of 30 machines ran side by side, and the median machine had 8 to 12% of steal.
+That may have been a mistake: one set alone had a healthy p99 of 92 ms at be4ed232, and of 117 with 99 silent. But one set alone also had 193 at f4e6cd8e.
+No run had both commits on the same machines, so a regression since be4ed232 is not excluded.
+
+The simulator ran 10,000 scenarios of each of its three suites, at 7f52fded with the change of 7ba868cf. That takes `-seeds 20000` for `TestHandoverSeeds`, and 50000 for `TestCombinedSeeds`.
+None broke a safety property. Handover seed 6464 missed its limit on progress, and is a known issue.
