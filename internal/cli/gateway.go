@@ -36,6 +36,7 @@ It needs the firm's node and a network with max_batch_mib above 0, and stops on 
 	}
 	configFile := command.Flags().String("config", "", "the gateway's configuration `file`")
 	discardsPending := command.Flags().Bool("discard-pending", false, "if peers have pruned the batches after data_dir's last one, print the pending keys and drop their entries")
+	skipsPrunedBatches := command.Flags().Bool("skip-pruned-batches", false, "skip the batches that a third of the members have pruned, although others have not answered")
 	RequireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		signal.Ignore(syscall.SIGHUP)
@@ -50,6 +51,7 @@ It needs the firm's node and a network with max_batch_mib above 0, and stops on 
 		if err := editOptions(&options); err != nil {
 			return err
 		}
+		options.SkipsPrunedBatches = *skipsPrunedBatches
 		if *discardsPending {
 			options.DiscardPending = func(key string) { _, _ = fmt.Fprintln(command.OutOrStdout(), key) }
 		}

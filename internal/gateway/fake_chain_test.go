@@ -78,6 +78,9 @@ func (chain *fakeChain) certifyBatch() {
 	if number := chain.findSetNumber(batch); number < len(chain.handovers) {
 		header.NextMemberSetHash = chain.sets[number+1].Verifier.MemberSetHash
 	}
+	if batch > 1 {
+		header.ParentHash = chain.certificates[batch-2].Header.ComputeHash()
+	}
 	header.SealDigest = chain.seals[batch-uint64(parameters.SealLag)]
 	if parameters.AllowsParentSeal() && chain.findHandover(batch+1) == nil && chain.random.IntN(2) == 0 {
 		header.ParentSeal = chain.seals[batch-1]

@@ -72,9 +72,11 @@ type Config struct {
 	ReplayBatchCount uint64
 	// DiscardPending receives each pending key whose outcome peers have pruned. If it is nil, Run fails instead.
 	DiscardPending func(key string)
-	Logger         *slog.Logger
-	FurtherMetrics []prometheus.Collector
-	Testing        TestOptions
+	// SkipsPrunedBatches lets the stream skip batches that more than f members have pruned, although others have not answered.
+	SkipsPrunedBatches bool
+	Logger             *slog.Logger
+	FurtherMetrics     []prometheus.Collector
+	Testing            TestOptions
 }
 
 // TestOptions injects faults and lowers limits. Its zero value is for production.
@@ -251,7 +253,13 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	}
 	gateway.closers = append(gateway.closers, func() error { services.Peers.CloseConnections(); return nil })
 	fetcher, batchLeader := fetch.NewFetcher(services, config.Testing.AlwaysRelays), leader.NewLeader(services, config.Testing.AlterProposal)
-	services.Chain.FetchPruned = fetcher.FetchCertificate
+	fetcher.SkipsPrunedBatches, services.Chain.FetchPruned = config.SkipsPrunedBatches, fetcher.FetchCertificate
+	streamReader := &reader.Reader{
+		Services: services, Fetcher: fetcher, DiscardPending: config.DiscardPending, ReplayBatchCount: cmp.Or(config.ReplayBatchCount, reader.DefaultReplayBatchCount),
+	}
+	if err := streamReader.CheckStoredStream(); err != nil {
+		return err
+	}
 	storer.RegisterHandlers(services, fetcher)
 	services.RegisterGauges()
 	gateway.server.SetStartError(nil)
@@ -267,9 +275,6 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	services.Goroutines.Go(func() { sender.SendRuns(ctx, services) })
 	if runRole := config.Testing.RunExtraRole; runRole != nil {
 		services.Goroutines.Go(func() { runRole(ctx, services) })
-	}
-	streamReader := &reader.Reader{
-		Services: services, Fetcher: fetcher, DiscardPending: config.DiscardPending, ReplayBatchCount: cmp.Or(config.ReplayBatchCount, reader.DefaultReplayBatchCount),
 	}
 	services.Goroutines.Go(func() { streamReader.RepairBatches(ctx) })
 	return streamReader.ReadBatches(ctx)

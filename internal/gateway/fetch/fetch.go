@@ -43,6 +43,11 @@ type prefetch struct {
 // Fetcher is safe for concurrent use.
 type Fetcher struct {
 	*core.Services
+	// SkipsPrunedBatches lets the reports of more than f members prove that a batch is pruned. It is set before the first request.
+	SkipsPrunedBatches bool
+
+	startTime    time.Time
+	history      linkedHistory
 	alwaysRelays bool
 	latencies    latencyTable
 	// medianShardLatency is the time.Duration in which the last batch got half of its shards.
@@ -56,7 +61,7 @@ type Fetcher struct {
 // NewFetcher returns a fetcher that knows no latencies. alwaysRelays lets a test use relays in a small network.
 func NewFetcher(services *core.Services, alwaysRelays bool) *Fetcher {
 	return &Fetcher{
-		Services: services, alwaysRelays: alwaysRelays,
+		Services: services, alwaysRelays: alwaysRelays, startTime: time.Now(), history: newLinkedHistory(),
 		latencies: latencyTable{samples: map[protocol.MemberID]latencySample{}}, prefetches: map[uint64]*prefetch{},
 	}
 }
@@ -112,7 +117,7 @@ func (fetcher *Fetcher) findPrefetch(number uint64) *prefetch {
 }
 
 // FetchContent makes one attempt to get batch, which is sealed with digest. timeout applies to each request.
-// The error is a *peer.PrunedError if no peer has served the batch and an honest one has pruned it.
+// The error is a *peer.PrunedError if every peer has pruned the batch.
 func (fetcher *Fetcher) FetchContent(ctx context.Context, batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*stream.Content, error) {
 	started := fetcher.findPrefetch(batch.Number)
 	if started != nil && started.descriptor.ComputeDigest() == digest && channels.WaitForSignal(ctx, started.done) && started.content != nil {

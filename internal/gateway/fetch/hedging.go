@@ -3,8 +3,6 @@ package fetch
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -72,10 +70,10 @@ type query[Answer any] struct {
 	medianLatency *atomic.Int64
 }
 
-// collectAnswers replaces each failed request at once. Its error
-// is a *peer.PrunedError if more than f members claim that, with a batch that an honest one has pruned up to.
+// collectAnswers replaces each failed request at once. Its error is that of summarizeFailures.
 func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher) (answers []Answer, err error) {
 	type reply struct {
+		member protocol.MemberID
 		answer Answer
 		err    error
 	}
@@ -90,13 +88,13 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 			member := unasked[0]
 			fetcher.Goroutines.Go(func() {
 				answer, err := query.askMember(ctx, fetcher, member)
-				replies <- reply{answer, err}
+				replies <- reply{member, answer, err}
 			})
 		}
 	}
 	hedges := time.NewTicker(query.hedgeDelay)
 	defer hedges.Stop()
-	var failures []error
+	var failures []memberFailure
 	for askMembers(query.answerCount); len(answers) < query.answerCount; {
 		select {
 		case <-hedges.C:
@@ -106,8 +104,8 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 				if answers = append(answers, reply.answer); query.medianLatency != nil && len(answers) == (query.answerCount+1)/2 {
 					query.medianLatency.Store(int64(time.Since(startTime)))
 				}
-			} else if failures = append(failures, reply.err); requestCount-len(failures) < query.answerCount {
-				return nil, query.summarizeFailures(failures)
+			} else if failures = append(failures, memberFailure{reply.member, reply.err}); requestCount-len(failures) < query.answerCount {
+				return nil, query.summarizeFailures(fetcher, failures)
 			} else {
 				askMembers(1)
 			}
@@ -131,20 +129,4 @@ func (query query[Answer]) askMember(ctx context.Context, fetcher *Fetcher, memb
 		fetcher.latencies.recordLatency(member, latency)
 	}
 	return answer, err
-}
-
-func (query query[Answer]) summarizeFailures(failures []error) error {
-	var firstBatches []uint64
-	for _, failure := range failures {
-		if pruned, isPruned := errors.AsType[*peer.PrunedError](failure); isPruned {
-			firstBatches = append(firstBatches, pruned.FirstBatch)
-		}
-	}
-	if honestCount := len(firstBatches) - protocol.ComputeFaultLimit(len(query.set.Members)); honestCount > 0 {
-		slices.Sort(firstBatches)
-		return &peer.PrunedError{FirstBatch: firstBatches[honestCount-1]}
-	}
-	// The last failure is not wrapped, because one peer's claim of pruning must not count.
-	return fmt.Errorf("fetch batch=%d: %d of %d gateways failed, expected %d answers; last failure: %s",
-		query.batch, len(failures), len(query.set.Members), query.answerCount, failures[len(failures)-1].Error())
 }

@@ -1,4 +1,4 @@
-// Package reader applies the final batches in order. It waits for a batch that it cannot get, and never skips one.
+// Package reader applies the final batches in order. It waits for a batch that it cannot get, unless every peer has pruned that.
 package reader
 
 import (
@@ -37,7 +37,7 @@ type finalBatch struct {
 	finalAt time.Time
 }
 
-// ReadBatches returns nil once ctx ends, or [ErrUndecidedEntries].
+// ReadBatches returns nil once ctx ends, or [ErrUndecidedEntries] or [ErrDiverged].
 func (reader *Reader) ReadBatches(ctx context.Context) error {
 	if state := reader.Batches.GetState(); state == nil {
 		if err := reader.restoreState(ctx, 0); err != nil {
@@ -47,17 +47,19 @@ func (reader *Reader) ReadBatches(ctx context.Context) error {
 		return err
 	}
 	for ctx.Err() == nil {
-		if pruned := reader.applyBatches(ctx); pruned != nil {
-			if err := reader.restoreState(ctx, pruned.FirstBatch); err != nil {
-				return err
-			}
+		err := reader.applyBatches(ctx)
+		if pruned, isPruned := errors.AsType[*peer.PrunedError](err); isPruned {
+			err = reader.restoreState(ctx, pruned.FirstBatch)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// applyBatches returns nil once ctx ends, or the refusal of a batch that peers have pruned.
-func (reader *Reader) applyBatches(ctx context.Context) *peer.PrunedError {
+// applyBatches returns nil once ctx ends, a *peer.PrunedError for a batch that peers have pruned, or [ErrDiverged].
+func (reader *Reader) applyBatches(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var loads []chan finalBatch
@@ -73,6 +75,10 @@ func (reader *Reader) applyBatches(ctx context.Context) *peer.PrunedError {
 			return nil
 		} else if final.pruned != nil {
 			return final.pruned
+		} else if final.content != nil {
+			if err := reader.checkDescriptor(&final.content.Body.Descriptor); err != nil {
+				return err
+			}
 		}
 		reader.applyBatch(ctx, final)
 	}

@@ -20,7 +20,7 @@ const DefaultReplayBatchCount = 1200
 // ErrUndecidedEntries reports pending entries that may have become final in batches that the gateway cannot get.
 var ErrUndecidedEntries = errors.New("pending entries may already be final")
 
-// restoreState replaces the stored batches by a sealed state from a peer. Peers have pruned the batches before firstRetained.
+// restoreState continues the stream at a sealed state from a peer. Peers have pruned the batches before firstRetained.
 func (reader *Reader) restoreState(ctx context.Context, firstRetained uint64) error {
 	var state *stream.State
 	if !reader.RetryOperation(ctx, core.OperationRestore, func() (err error) {
@@ -35,9 +35,14 @@ func (reader *Reader) restoreState(ctx context.Context, firstRetained uint64) er
 	if err := reader.alignQueue(ctx, state); err != nil {
 		return err
 	}
-	if reader.RetryOperation(ctx, core.OperationDisk, func() error { return reader.Batches.ResetState(*state) }) {
-		reader.Logger.Info("stream starts", "first_batch", state.Batch+1)
+	previous := reader.Batches.GetState()
+	if !reader.RetryOperation(ctx, core.OperationDisk, func() error { return reader.Batches.ResetState(*state) }) {
+		return nil
+	} else if previous != nil {
+		reader.Logger.Error("peers have pruned the next batches, so the stream skips them", "first_skipped_batch", previous.Batch+1,
+			"last_skipped_batch", state.Batch, "earlier_batches_directory", reader.Batches.GetSkippedDirectory(state.Batch+1))
 	}
+	reader.Logger.Info("stream starts", "first_batch", state.Batch+1)
 	return nil
 }
 

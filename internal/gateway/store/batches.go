@@ -139,10 +139,12 @@ func (batches *Batches) WaitForBatch(ctx context.Context, batch uint64) error {
 	return batches.appliedBatch.WaitForValue(ctx, batch)
 }
 
-// ResetState discards all batches and continues after state, which is not before the applied batch.
+// ResetState continues after state, which is not before the applied batch. It moves the stored batches to GetSkippedDirectory.
 func (batches *Batches) ResetState(state stream.State) error {
 	record := &outcomeRecord{Outcome: stream.Outcome{State: state}, firstBatch: state.Batch + 1}
-	if err := batches.log.DeleteAll(); err != nil {
+	if appliedBatch := batches.GetAppliedBatch(); state.Batch < appliedBatch {
+		return fmt.Errorf("state has batch=%d, expected at least applied_batch=%d", state.Batch, appliedBatch)
+	} else if err := batches.log.MoveSegments(batches.GetSkippedDirectory(state.Batch + 1)); err != nil {
 		return err
 	}
 	if err := batches.log.AppendRecords(segmentlog.Record{Number: computeOutcomeNumber(state.Batch), Payload: codec.Encode(record)}); err != nil {
@@ -152,9 +154,17 @@ func (batches *Batches) ResetState(state stream.State) error {
 	return nil
 }
 
+// GetSkippedDirectory returns the directory that keeps the batches of a store whose stream has skipped to firstBatch.
+func (batches *Batches) GetSkippedDirectory(firstBatch uint64) string {
+	return filepath.Join(filepath.Dir(batches.repairDirectory), fmt.Sprint("batches-before-", firstBatch))
+}
+
 // AppendBatch syncs and publishes the batch after the applied one. body is nil if it is void.
 func (batches *Batches) AppendBatch(outcome *stream.Outcome, body *erasure.Body, deliveries []entry.Delivery) error {
 	record := *batches.last.Load()
+	if outcome.Batch != record.Batch+1 {
+		return fmt.Errorf("outcome has batch=%d, expected %d", outcome.Batch, record.Batch+1)
+	}
 	record.Outcome = *outcome
 	var records []segmentlog.Record
 	if body != nil {

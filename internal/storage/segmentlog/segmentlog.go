@@ -249,6 +249,24 @@ func (log *Log) DeleteAll() error {
 	return log.closeFile()
 }
 
+// MoveSegments empties the log, whose directory becomes directory unless the log has no record.
+func (log *Log) MoveSegments(directory string) error {
+	log.writeMutex.Lock()
+	defer log.writeMutex.Unlock()
+	if len(log.segments) > 1 || log.size > 0 {
+		if err := os.Rename(log.options.Directory, directory); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	} else if len(log.segments) > 0 {
+		if err := log.deleteFirstSegment(); err != nil {
+			return err
+		}
+	}
+	log.setSegments(nil)
+	log.size, log.maxNumber = 0, 0
+	return errors.Join(log.closeFile(), atomicfile.MakeDirectory(log.options.Directory, 0o700))
+}
+
 func (log *Log) deleteFirstSegment() error {
 	if err := os.Remove(log.segments[0].path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
