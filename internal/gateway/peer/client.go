@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -28,9 +29,12 @@ const (
 	receiveWindowSize    = 2 << 20
 	maxRequestsPerSecond = 500
 	silenceTimeout       = 4 * time.Second
-	maxHeaderSize        = 4 << 10
-	maxGossipBurst       = 32
-	maxRefusalSize       = 400
+	// writeTimeout bounds one write to a connection, and one of answerChunkSize bytes to a stream.
+	writeTimeout    = 10 * time.Second
+	answerChunkSize = 64 << 10
+	maxHeaderSize   = 4 << 10
+	maxGossipBurst  = 32
+	maxRefusalSize  = 400
 )
 
 // ErrUnreachable reports a call for which there is no connection.
@@ -48,10 +52,10 @@ func (pruned *PrunedError) Error() string {
 
 // link is the state that the network keeps for one other member.
 type link struct {
-	transport               *http.Transport
-	outbound                atomic.Pointer[connection]
-	isConnecting            atomic.Bool
-	requestRate, gossipRate *rate.Limiter
+	transport                        *http.Transport
+	outbound                         atomic.Pointer[connection]
+	isConnecting, isReceivingRecords atomic.Bool
+	requestRate, gossipRate          *rate.Limiter
 	// inbound is in the order of arrival. The network's mutex guards it.
 	inbound []*connection
 }
@@ -61,24 +65,27 @@ func (network *Network) getLink(member protocol.MemberID) *link {
 	defer network.mutex.Unlock()
 	if network.links[member] == nil {
 		added := &link{requestRate: rate.NewLimiter(maxRequestsPerSecond, maxRequestsPerSecond), gossipRate: rate.NewLimiter(1, maxGossipBurst)}
-		added.transport = network.newTransport(func(dialed *connection) error {
-			if dialed.record.Member != member {
-				return fmt.Errorf("gateway at %s has member=%d, expected %d", dialed.RemoteAddr(), dialed.record.Member, member)
-			}
+		added.transport = network.newTransport(&member, func(dialed *connection) {
 			dialed.handleClose = func() { added.outbound.CompareAndSwap(dialed, nil) }
 			if previous := added.outbound.Swap(dialed); previous != nil {
 				_ = previous.raw.Close()
 			}
-			return nil
 		})
 		network.links[member] = added
 	}
 	return network.links[member]
 }
 
-// newTransport returns a pool of connections to authorized gateways, each of which has passed admitConnection.
-func (network *Network) newTransport(admitConnection func(*connection) error) *http.Transport {
+// newTransport returns a pool of connections to authorized gateways of expectedMember, or of any member if that is nil. handleConnection receives each.
+func (network *Network) newTransport(expectedMember *protocol.MemberID, handleConnection func(*connection)) *http.Transport {
 	protocols, settings := newHTTP2Settings()
+	// This runs before the client's last flight, which the owner of the address could otherwise pass to a third gateway.
+	checkServer := func(record *Record) error {
+		if expectedMember != nil && record.Member != *expectedMember {
+			return fmt.Errorf("gateway has member=%d, expected %d", record.Member, *expectedMember)
+		}
+		return network.directory.authorizeKey(record.Member, record.TLSKey)
+	}
 	return &http.Transport{
 		Protocols: protocols, HTTP2: settings, MaxConnsPerHost: 1, MaxResponseHeaderBytes: maxHeaderSize, DisableCompression: true,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -86,25 +93,23 @@ func (network *Network) newTransport(admitConnection func(*connection) error) *h
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 			}
-			dialed, err := network.performHandshake(ctx, raw, tls.Client)
+			dialed, err := network.performHandshake(ctx, raw, tls.Client, checkServer)
 			if err != nil {
 				return nil, err
 			}
-			if err = network.directory.authorizeKey(dialed.record.Member, dialed.record.TLSKey); err == nil {
-				err = admitConnection(dialed)
-			}
-			if err != nil {
-				return nil, errors.Join(err, dialed.Close())
-			}
+			handleConnection(dialed)
 			return dialed, nil
 		},
 	}
 }
 
 // CallMember sends a request to the gateway of member, which may be this one, and returns an answer of at most maxAnswerSize bytes.
+// No peer can delay its return beyond the end of ctx.
 func (network *Network) CallMember(ctx context.Context, member protocol.MemberID, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
 	if member == network.options.Member {
-		return network.handlers[route](ctx, &Request{Sender: member, Batch: batch, BodySize: len(body), body: bytes.NewReader(body)})
+		request := &Request{Sender: member, Batch: batch, BodySize: len(body), body: bytes.NewReader(body)}
+		defer request.runReleases()
+		return network.handlers[route](ctx, request)
 	}
 	record, link := network.directory.findRecord(recordKey{member: member}), network.getLink(member)
 	if record == nil {
@@ -127,7 +132,23 @@ func (connection *connection) closeIfSilent() {
 	}
 }
 
+// callAddress returns when ctx ends, even if performCall does not. To cancel a request, net/http writes to the
+// connection, and a peer that stops reading blocks that write until writeTimeout.
 func (network *Network) callAddress(ctx context.Context, transport *http.Transport, address string, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
+	var answer []byte
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		answer, err = network.performCall(ctx, transport, address, route, batch, body, maxAnswerSize)
+	}()
+	if !channels.WaitForSignal(ctx, done) {
+		return nil, ctx.Err()
+	}
+	return answer, err
+}
+
+func (network *Network) performCall(ctx context.Context, transport *http.Transport, address string, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
 	// The scheme is http because the transport's connections are already encrypted.
 	request, err := http.NewRequestWithContext(ctx, route.method, fmt.Sprintf("http://gateway/peer/%s/%d", route.name, batch), bytes.NewReader(body))
 	if err != nil {

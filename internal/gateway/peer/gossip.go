@@ -79,7 +79,7 @@ func (network *Network) waitForGossip(ctx context.Context, delay time.Duration) 
 
 // exchangeWithAddress is exchangeRecords with a gateway whose member is not known.
 func (network *Network) exchangeWithAddress(ctx context.Context, address string, records recordList) {
-	transport := network.newTransport(func(*connection) error { return nil })
+	transport := network.newTransport(nil, func(*connection) {})
 	defer transport.CloseIdleConnections()
 	network.exchangeRecords(ctx, transport, address, records)
 }
@@ -116,9 +116,11 @@ func (network *Network) addRecords(encoded []byte) (records recordList, err erro
 
 func (network *Network) handleRecords(_ context.Context, request *Request) ([]byte, error) {
 	// An empty list only opens a connection, whose handshake has exchanged the two records that matter.
-	if empty := codec.Encode(&recordList{}); request.BodySize <= len(empty) || !network.getLink(request.Sender).gossipRate.Allow() {
+	link := network.getLink(request.Sender)
+	if empty := codec.Encode(&recordList{}); request.BodySize <= len(empty) || !link.gossipRate.Allow() || link.isReceivingRecords.Swap(true) {
 		return empty, nil
 	}
+	request.ReleaseAfterAnswer(func() { link.isReceivingRecords.Store(false) })
 	encoded, err := request.ReadBody(maxRecordListSize)
 	if err != nil {
 		return nil, err

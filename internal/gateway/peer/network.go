@@ -131,6 +131,8 @@ type connection struct {
 	closeOnce   sync.Once
 	// unansweredSince is when the first request after the last input began, or nil.
 	unansweredSince atomic.Pointer[time.Time]
+	// lastRequestAt is the Unix time in nanoseconds of the last inbound request other than an exchange of records, or 0.
+	lastRequestAt atomic.Int64
 }
 
 // Read implements [net.Conn].
@@ -145,7 +147,7 @@ func newHTTP2Settings() (*http.Protocols, *http.HTTP2Config) {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	return protocols, &http.HTTP2Config{
-		MaxConcurrentStreams: maxStreamCount, StrictMaxConcurrentRequests: true,
+		MaxConcurrentStreams: maxStreamCount, StrictMaxConcurrentRequests: true, WriteByteTimeout: writeTimeout,
 		MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: receiveWindowSize, MaxReceiveBufferPerStream: receiveWindowSize,
 	}
 }
@@ -157,7 +159,10 @@ func (connection *connection) Close() error {
 }
 
 // performHandshake authenticates raw, or closes it. newTLSConnection is tls.Client or tls.Server.
-func (network *Network) performHandshake(ctx context.Context, raw net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn) (*connection, error) {
+// checkPeer receives the record of a certificate that has passed verifyCertificate.
+func (network *Network) performHandshake(
+	ctx context.Context, raw net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn, checkPeer func(*Record) error,
+) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	authenticated, limiter := &connection{raw: raw, handleClose: func() {}}, &transport.HandshakeLimiter{Conn: raw, MaxSize: maxHandshakeSize}
@@ -167,7 +172,10 @@ func (network *Network) performHandshake(ctx context.Context, raw net.Conn, newT
 		// VerifyConnection replaces the verification of a chain of authorities, on both sides.
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return network.verifyCertificate(state.PeerCertificates[0], &authenticated.record)
+			if err := network.verifyCertificate(state.PeerCertificates[0], &authenticated.record); err != nil {
+				return err
+			}
+			return checkPeer(&authenticated.record)
 		},
 	})
 	if err := secured.HandshakeContext(ctx); err != nil {

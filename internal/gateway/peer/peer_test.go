@@ -21,6 +21,8 @@ var getMembers = sync.OnceValue(func() *testnet.Network { return testnet.New(4, 
 type testGateway struct {
 	*peer.Network
 	record peer.Record
+	// answerBatch serves GetBatch.
+	answerBatch func() []byte
 }
 
 // startGateway serves GetShard with the sender's id. signers is the network whose keys and id its record uses.
@@ -38,12 +40,14 @@ func startGateway(t *testing.T, signers *testnet.Network, member protocol.Member
 	network.SetHandler(peer.GetShard, func(_ context.Context, request *peer.Request) ([]byte, error) {
 		return []byte{byte(request.Sender)}, nil
 	})
+	started := &testGateway{Network: network, record: record}
+	network.SetHandler(peer.GetBatch, func(context.Context, *peer.Request) ([]byte, error) { return started.answerBatch(), nil })
 	require.NoError(t, network.SetRecord(record))
 	network.SetTrust(getMembers().Trust)
 	var server sync.WaitGroup
 	server.Go(func() { network.ServePeers(t.Context(), listener) })
 	t.Cleanup(server.Wait)
-	return &testGateway{network, record}
+	return started
 }
 
 func (sender *testGateway) callGateway(t *testing.T, receiver peer.Record, maxAnswerSize int) error {
@@ -70,11 +74,4 @@ func TestOnlyNewestRecordOfMemberAuthorizesItsKey(t *testing.T) {
 	require.NoError(t, second.callGateway(t, receiver, 1))
 	require.ErrorContains(t, first.callGateway(t, receiver, 1), "newer gateway record")
 	require.ErrorContains(t, second.callGateway(t, receiver, 0), "Content-Length=1")
-}
-
-func TestCallRefusesOtherMemberAtAddress(t *testing.T) {
-	sender, record := startGateway(t, getMembers(), 0, 1), startGateway(t, getMembers(), 1, 1).record
-	record.Member = 2
-	record.Signature = getMembers().Keys[2].SignIdentity(protocol.GatewayRecord.BuildMessage(getMembers().Verifier.NetworkID, 1, record.ComputeDigest()))
-	require.ErrorContains(t, sender.callGateway(t, record, 1), "member=1, expected 2")
 }

@@ -31,7 +31,19 @@ type Request struct {
 	// BodySize is negative if the sender has not stated it.
 	BodySize int
 
-	body io.Reader
+	body     io.Reader
+	releases []func()
+}
+
+// ReleaseAfterAnswer calls release once the answer is written or has failed, and so no longer takes memory.
+func (request *Request) ReleaseAfterAnswer(release func()) {
+	request.releases = append(request.releases, release)
+}
+
+func (request *Request) runReleases() {
+	for _, release := range request.releases {
+		release()
+	}
 }
 
 // ReadBody returns the body, unless that exceeds maxSize bytes.
@@ -61,9 +73,11 @@ func (listener *authenticatedListener) Accept() (net.Conn, error) {
 // ServePeers serves listener until ctx ends. It then closes listener and its connections, and waits for the handlers.
 func (network *Network) ServePeers(ctx context.Context, listener net.Listener) {
 	routes := http.NewServeMux()
-	for route, handler := range network.handlers {
+	for route := range network.handlers {
 		routes.HandleFunc(route.method+" /peer/"+route.name+"/{batch}", func(response http.ResponseWriter, request *http.Request) {
-			answer, err := network.serveRequest(handler, response, request)
+			parsed := &Request{BodySize: int(request.ContentLength), body: request.Body}
+			defer parsed.runReleases()
+			answer, err := network.serveRequest(route, parsed, response, request)
 			writeAnswer(response, answer, err)
 		})
 	}
@@ -81,7 +95,7 @@ func (network *Network) ServePeers(ctx context.Context, listener net.Listener) {
 	reportError := func(err error) { network.options.Logger.Warn("accept gateway connection", "error", err) }
 	transport.AcceptConnections(ctx, listener, descriptors.MaxAnonymousCount, reportError, func(raw net.Conn, removeAnonymous func()) {
 		defer removeAnonymous()
-		if accepted, err := network.performHandshake(ctx, raw, tls.Server); err != nil {
+		if accepted, err := network.performHandshake(ctx, raw, tls.Server, func(*Record) error { return nil }); err != nil {
 			network.options.Logger.Debug("refused gateway connection", "error", err)
 		} else {
 			_ = accepted.SetDeadline(time.Time{})
@@ -93,7 +107,8 @@ func (network *Network) ServePeers(ctx context.Context, listener net.Listener) {
 	goroutines.Wait()
 }
 
-// addInbound closes the member's oldest connection beyond maxInboundCount. A superseded key cannot displace an authorized one.
+// addInbound closes one of the member's connections beyond maxInboundCount: one with a superseded key, or else the least recently used.
+// A faulty gateway that forwards the member's handshakes to this one thus displaces only those.
 func (network *Network) addInbound(accepted *connection) {
 	link := network.getLink(accepted.record.Member)
 	accepted.handleClose = func() {
@@ -104,15 +119,21 @@ func (network *Network) addInbound(accepted *connection) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	if link.inbound = append(link.inbound, accepted); len(link.inbound) > maxInboundCount {
-		index := max(0, slices.IndexFunc(link.inbound, func(held *connection) bool {
+		index := slices.IndexFunc(link.inbound, func(held *connection) bool {
 			return network.directory.authorizeKey(held.record.Member, held.record.TLSKey) != nil
-		}))
+		})
+		if index < 0 {
+			index = slices.Index(link.inbound, slices.MinFunc(link.inbound[:maxInboundCount], func(a, b *connection) int {
+				return cmp.Compare(a.lastRequestAt.Load(), b.lastRequestAt.Load())
+			}))
+		}
 		_ = link.inbound[index].raw.Close()
 		link.inbound = slices.Delete(link.inbound, index, index+1)
 	}
 }
 
-func (network *Network) serveRequest(handler Handler, response http.ResponseWriter, request *http.Request) ([]byte, error) {
+// serveRequest completes parsed, and passes it to the handler of route.
+func (network *Network) serveRequest(route Route, parsed *Request, response http.ResponseWriter, request *http.Request) ([]byte, error) {
 	timeout := network.options.GetRequestTimeout()
 	if request.ContentLength != 0 {
 		_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(timeout))
@@ -121,7 +142,11 @@ func (network *Network) serveRequest(handler Handler, response http.ResponseWrit
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	sender := &ctx.Value(connectionKey{}).(*connection).record
+	inbound := ctx.Value(connectionKey{}).(*connection)
+	if route != postRecords {
+		inbound.lastRequestAt.Store(time.Now().UnixNano())
+	}
+	sender := &inbound.record
 	if err := network.directory.authorizeKey(sender.Member, sender.TLSKey); err != nil {
 		response.Header().Set("Connection", "close")
 		return nil, err
@@ -130,7 +155,8 @@ func (network *Network) serveRequest(handler Handler, response http.ResponseWrit
 	if err := cmp.Or(network.getLink(sender.Member).requestRate.Wait(ctx), err); err != nil {
 		return nil, err
 	}
-	return handler(ctx, &Request{Sender: sender.Member, Batch: batch, BodySize: int(request.ContentLength), body: request.Body})
+	parsed.Sender, parsed.Batch = sender.Member, batch
+	return network.handlers[route](ctx, parsed)
 }
 
 func writeAnswer(response http.ResponseWriter, answer []byte, err error) {
@@ -146,7 +172,13 @@ func writeAnswer(response http.ResponseWriter, answer []byte, err error) {
 	}
 	header := response.Header()
 	header["Date"], header["Content-Type"], header["Content-Length"] = nil, nil, []string{strconv.Itoa(len(answer))}
-	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(TransferTimeout))
 	response.WriteHeader(status)
-	_, _ = response.Write(answer) // After a failure, net/http closes the connection.
+	// The timeout for each chunk frees the bulk slot of a peer that has lost this connection.
+	for deadline := time.Now().Add(TransferTimeout); ; {
+		_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(min(writeTimeout, time.Until(deadline))))
+		size, err := response.Write(answer[:min(len(answer), answerChunkSize)])
+		if answer = answer[size:]; err != nil || len(answer) == 0 {
+			return // After a failure, net/http resets the stream.
+		}
+	}
 }

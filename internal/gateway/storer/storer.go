@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/fetch"
 	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/gateway/store"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -25,7 +27,12 @@ const (
 	// bulkUploadShare is the part of the uplink for peers that catch up or repeat requests.
 	bulkUploadShare = 0.25
 	// bulkChunkSize is the number of bytes that a request reserves at a time.
-	bulkChunkSize = 1 << 20
+	bulkChunkSize = 64 << 10
+	bulkBurstSize = 1 << 20
+	// canceledSizeDivisor divides an answer's size into the part that a canceled request still reserves, for the read from the disk.
+	canceledSizeDivisor = 8
+	// maxShardAttemptCount lets a leader repeat its shard once, after a lost connection.
+	maxShardAttemptCount = 2
 	// maxCertificatesPerSecond bounds the requests that all peers together cause at the node.
 	maxCertificatesPerSecond = 50
 )
@@ -36,6 +43,8 @@ type readerState struct {
 	lastShardBatch atomic.Uint64
 	// bulkSlot admits one bulk request at a time, so peers share bulkRate equally.
 	bulkSlot *semaphore.Weighted
+	// shardSlots bounds the unsent shards outside bulkSlot.
+	shardSlots *semaphore.Weighted
 }
 
 type storer struct {
@@ -44,12 +53,16 @@ type storer struct {
 	bulkRate, certificateRate *rate.Limiter
 	// readers maps a member to its *readerState.
 	readers sync.Map
+
+	mutex sync.Mutex
+	// shardAttemptCounts holds the number of PutShard requests for each open batch.
+	shardAttemptCounts map[*chain.Batch]int
 }
 
 // RegisterHandlers serves the routes of a storer. Each stored shard starts a prefetch in fetcher.
 func RegisterHandlers(services *core.Services, fetcher *fetch.Fetcher) {
-	storer := &storer{Services: services, fetcher: fetcher, bulkRate: rate.NewLimiter(min(rate.Inf, rate.Limit(bulkUploadShare*services.UploadBytesPerSecond)), bulkChunkSize)}
-	storer.certificateRate = rate.NewLimiter(maxCertificatesPerSecond, 1)
+	storer := &storer{Services: services, fetcher: fetcher, bulkRate: rate.NewLimiter(min(rate.Inf, rate.Limit(bulkUploadShare*services.UploadBytesPerSecond)), bulkBurstSize)}
+	storer.certificateRate, storer.shardAttemptCounts = rate.NewLimiter(maxCertificatesPerSecond, 1), map[*chain.Batch]int{}
 	services.Peers.SetHandler(peer.PutShard, storer.handleShard)
 	services.Peers.SetHandler(peer.GetShard, storer.serveShard)
 	services.Peers.SetHandler(peer.GetContent, storer.serveContent)
@@ -68,12 +81,23 @@ func (storer *storer) handleShard(ctx context.Context, request *peer.Request) ([
 	storer.recordDispersal(batch, request) // The outcome can precede the end of the shard.
 	if err := storer.Chain.CheckOpen(batch); err != nil {
 		return nil, err
+	} else if attemptCount := storer.countShardAttempt(batch); attemptCount > maxShardAttemptCount {
+		return nil, fmt.Errorf("batch=%d has attemptCount=%d, expected at most %d", batch.Number, attemptCount, maxShardAttemptCount)
 	}
 	signature, err := storer.storeShard(ctx, batch, request)
 	if err != nil {
 		storer.ReportFailure(core.OperationStore, fmt.Errorf("batch=%d leader=%d: %w", batch.Number, request.Sender, err))
 	}
 	return signature, err
+}
+
+// countShardAttempt returns the number of its calls for batch. Each attempt takes a shard's memory and a request to the node.
+func (storer *storer) countShardAttempt(batch *chain.Batch) int {
+	storer.mutex.Lock()
+	defer storer.mutex.Unlock()
+	maps.DeleteFunc(storer.shardAttemptCounts, func(counted *chain.Batch, _ int) bool { return !storer.Chain.IsOpen(counted) })
+	storer.shardAttemptCounts[batch]++
+	return storer.shardAttemptCounts[batch]
 }
 
 func (storer *storer) recordDispersal(batch *chain.Batch, request *peer.Request) {
@@ -123,32 +147,43 @@ func (storer *storer) serveContent(ctx context.Context, request *peer.Request) (
 }
 
 func (storer *storer) serveShard(ctx context.Context, request *peer.Request) ([]byte, error) {
-	shard := storer.waitForShard(ctx, request)
-	if shard == nil {
+	// A request that waits for its slot holds no reference to the shard, which may be pruned meanwhile.
+	findShard := func() ([]byte, error) {
+		if shard := storer.Shards.FindShard(request.Batch); shard != nil {
+			return shard, nil
+		}
 		return nil, fmt.Errorf("no shard of batch=%d is stored", request.Batch)
 	}
-	lastShardBatch := &storer.getReader(request.Sender).lastShardBatch
-	if last := lastShardBatch.Load(); request.Batch > last && lastShardBatch.CompareAndSwap(last, request.Batch) {
-		return shard, nil
+	if storer.waitForShard(ctx, request) == nil {
+		return findShard()
 	}
-	return storer.serveBulk(ctx, request.Sender, func() ([]byte, error) { return shard, nil })
+	reader := storer.getReader(request.Sender)
+	if last := reader.lastShardBatch.Load(); request.Batch > last && reader.lastShardBatch.CompareAndSwap(last, request.Batch) && reader.shardSlots.TryAcquire(1) {
+		request.ReleaseAfterAnswer(func() { reader.shardSlots.Release(1) })
+		return findShard()
+	}
+	return storer.serveBulk(ctx, request, findShard)
 }
 
 func (storer *storer) getReader(member protocol.MemberID) *readerState {
-	state, _ := storer.readers.LoadOrStore(member, &readerState{bulkSlot: semaphore.NewWeighted(1)})
+	state, _ := storer.readers.LoadOrStore(member, &readerState{bulkSlot: semaphore.NewWeighted(1), shardSlots: semaphore.NewWeighted(store.ShardRetention)})
 	return state.(*readerState)
 }
 
-// serveBulk returns the result of readAnswer once bulkRate allows its size.
-func (storer *storer) serveBulk(ctx context.Context, member protocol.MemberID, readAnswer func() ([]byte, error)) ([]byte, error) {
-	slot := storer.getReader(member).bulkSlot
+// serveBulk returns the result of readAnswer once bulkRate allows its size. The sender's slot stays taken until that is written.
+func (storer *storer) serveBulk(ctx context.Context, request *peer.Request, readAnswer func() ([]byte, error)) ([]byte, error) {
+	slot := storer.getReader(request.Sender).bulkSlot
 	if err := slot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer slot.Release(1)
+	request.ReleaseAfterAnswer(func() { slot.Release(1) })
 	answer, err := readAnswer()
-	for size := len(answer); size > 0 && err == nil; size -= bulkChunkSize {
-		err = storer.bulkRate.WaitN(ctx, min(size, bulkChunkSize))
+	for offset := 0; offset < len(answer) && err == nil; offset += bulkChunkSize {
+		if ctx.Err() != nil && offset > len(answer)/canceledSizeDivisor {
+			return nil, ctx.Err()
+		}
+		// A canceled wait returns no tokens once a later reservation exists. Completing it limits each peer to one reservation.
+		err = storer.bulkRate.WaitN(storer.Lifetime, min(len(answer)-offset, bulkChunkSize))
 	}
 	return answer, err
 }
@@ -167,7 +202,7 @@ func (storer *storer) serveBatch(ctx context.Context, request *peer.Request) ([]
 	if err := storer.checkStored(request.Batch, request.Batch); err != nil {
 		return nil, err
 	}
-	return storer.serveBulk(ctx, request.Sender, func() ([]byte, error) { return storer.Batches.ReadBody(request.Batch) })
+	return storer.serveBulk(ctx, request, func() ([]byte, error) { return storer.Batches.ReadBody(request.Batch) })
 }
 
 func (storer *storer) serveState(ctx context.Context, request *peer.Request) ([]byte, error) {
@@ -175,7 +210,7 @@ func (storer *storer) serveState(ctx context.Context, request *peer.Request) ([]
 	if err := storer.checkStored(stateBatch+1, request.Batch); err != nil {
 		return nil, err
 	}
-	return storer.serveBulk(ctx, request.Sender, func() ([]byte, error) {
+	return storer.serveBulk(ctx, request, func() ([]byte, error) {
 		outcome, outcomeErr := storer.Batches.ReadOutcome(request.Batch)
 		state, stateErr := storer.ReadState(stateBatch)
 		if err := errors.Join(outcomeErr, stateErr); err != nil {
@@ -191,8 +226,8 @@ func (storer *storer) serveCertificate(ctx context.Context, request *peer.Reques
 	if latestBatch := storer.Chain.GetLatestNumber(); request.Batch == 0 || request.Batch > latestBatch {
 		return nil, fmt.Errorf("batch=%d, expected 1 to %d", request.Batch, latestBatch)
 	}
-	return storer.serveBulk(ctx, request.Sender, func() ([]byte, error) {
-		if err := storer.certificateRate.Wait(ctx); err != nil {
+	return storer.serveBulk(ctx, request, func() ([]byte, error) {
+		if err := storer.certificateRate.Wait(storer.Lifetime); err != nil {
 			return nil, err
 		}
 		certificate, err := storer.Chain.Node.GetCertificate(ctx, request.Batch)
