@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
 )
 
@@ -66,6 +67,21 @@ func TestEntriesBecomeFinalIfEveryRunExceedsMinimumCollectionTime(t *testing.T) 
 		}
 		c.startAndWait(c.firms...)
 		c.postForPeriods(4)
+		c.checkStreams()
+	})
+}
+
+func TestLargestEntryBecomesFinalBesideSmallRuns(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		for _, f := range c.firms {
+			f.config.MaxUploadMbit = 1
+		}
+		c.startAndWait(c.firms...)
+		c.firms[0].isIdle = true
+		c.postForPeriods(2)
+		require.Empty(c, c.firms[0].postNewEntries(1, entry.MaxDataSize))
+		c.postForPeriods(8)
+		require.Zero(c, c.firms[0].getStatus().PendingCount)
 		c.checkStreams()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -36,8 +37,10 @@ type collection struct {
 	slowSenders map[protocol.MemberID]bool
 	// admittedSizes[i] is the total size of the admitted runs of less than 2^i bytes.
 	admittedSizes [bits.UintSize + 1]int
-	runs          []*entry.Run
-	isClosed      bool
+	// excessSize is the total by which the admitted runs exceed the size that getExemptSize returns.
+	excessSize int
+	runs       []*entry.Run
+	isClosed   bool
 }
 
 func newCollection(batch *chain.Batch, capacity int, awaited []protocol.MemberID) *collection {
@@ -94,18 +97,29 @@ func (collection *collection) finishSender(sender protocol.MemberID) {
 	channels.SendSignal(collection.senderFinished)
 }
 
+// getExemptSize returns the run size that all faulty members together cannot multiply to a batch.
+func (collection *collection) getExemptSize() int {
+	return collection.batch.Parameters.GetMaxBatchBytes() / (protocol.ComputeFaultLimit(collection.batch.Verifier.GetMemberCount()) + 1)
+}
+
+// computeMaxRunSize returns the limit for the next run, which has size bytes. An equal share, or a single entry, is always read.
+// The smallest runs are included first, so the leader reads at most one batch's worth below each power of two.
+// Beyond the exempt size, each run takes at most a quarter of what is left of one batch, so faulty members make it read under two.
+func (collection *collection) computeMaxRunSize(size int) int {
+	maxBatchSize := collection.batch.Parameters.GetMaxBatchBytes()
+	maxSize := min(stream.ComputeMaxRunSize(maxBatchSize), maxBatchSize-collection.admittedSizes[bits.Len(uint(size))],
+		collection.getExemptSize()+stream.ComputeMaxRunSize(maxBatchSize-collection.excessSize))
+	return max(maxSize, maxBatchSize/collection.batch.Verifier.GetMemberCount(), entry.RunOverhead+entry.MaxSize)
+}
+
 // admitRun returns nil if the leader should read a run of size bytes from sender.
-// The smallest runs are included first, so much larger ones do not count against it. The leader reads at most one batch's worth for each power of two.
 func (collection *collection) admitRun(sender protocol.MemberID, size int) error {
 	collection.mutex.Lock()
 	defer collection.mutex.Unlock()
-	maxBatchSize := collection.batch.Parameters.GetMaxBatchBytes()
-	equalShare := maxBatchSize / collection.batch.Verifier.GetMemberCount()
 	if time.Since(collection.batch.ReceivedAt) >= collection.batch.Parameters.ComputeSealSchedule().MinCollection {
 		collection.slowSenders[sender] = true
 	}
-	sizeClass := bits.Len(uint(size))
-	switch maxSize := max(equalShare, min(stream.ComputeMaxRunSize(maxBatchSize), maxBatchSize-collection.admittedSizes[sizeClass])); {
+	switch maxSize := collection.computeMaxRunSize(size); {
 	case collection.isClosed:
 		return peer.ErrLateRun
 	case collection.senders[sender] || !collection.batch.HasMember(sender):
@@ -113,7 +127,8 @@ func (collection *collection) admitRun(sender protocol.MemberID, size int) error
 	case size > maxSize:
 		return fmt.Errorf("run has %d bytes, expected at most %d", size, maxSize)
 	}
-	for ; sizeClass < len(collection.admittedSizes); sizeClass++ {
+	collection.excessSize += max(0, size-collection.getExemptSize())
+	for sizeClass := bits.Len(uint(size)); sizeClass < len(collection.admittedSizes); sizeClass++ {
 		collection.admittedSizes[sizeClass] += max(0, size)
 	}
 	collection.senders[sender], collection.awaited[sender] = true, true
@@ -132,11 +147,21 @@ func (collection *collection) addRun(run *entry.Run) error {
 	return nil
 }
 
-// buildContent ends the collection, and returns content of at most capacity bytes.
+// abortCollection ends the collection, and refuses all runs.
+func (collection *collection) abortCollection() {
+	collection.mutex.Lock()
+	defer collection.mutex.Unlock()
+	collection.runs, collection.isClosed = nil, true
+	close(collection.closed)
+}
+
+// buildContent ends the collection, and returns content of at most capacity bytes and one further entry.
 func (collection *collection) buildContent(capacity int) []byte {
 	collection.mutex.Lock()
 	defer collection.mutex.Unlock()
-	collection.runs, collection.isClosed = stream.SelectRuns(collection.runs, capacity), true
+	selected, equalShare := stream.SelectRuns(collection.runs, capacity), capacity/collection.batch.Verifier.GetMemberCount()
+	collection.runs = stream.AddUnsplittableRun(selected, collection.runs, equalShare, collection.batch.Parameters.GetMaxBatchBytes(), rand.IntN)
+	collection.isClosed = true
 	close(collection.closed)
 	encoded := make([][]byte, len(collection.runs))
 	for index, run := range collection.runs {

@@ -28,18 +28,22 @@ func TestFloodOfLargeRunsLeavesEqualShare(t *testing.T) {
 	require.ErrorIs(t, runs.admitRun(5, 100), peer.ErrLateRun)
 }
 
-func TestFloodOfLargeRunsAdmitsSmallerRunAboveEqualShare(t *testing.T) {
-	const memberCount, maxBatchSize = 40, 1 << 20
+// Each liar sends the largest run that the leader admits.
+func TestLiarsMakeLeaderReadAtMostTwoBatchesAndLeaveRoomForSmallerRun(t *testing.T) {
+	const maxBatchSize = 8 << 20
 	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
-	parameters.MaxBatchMiB = 1
-	runs := newCollection(&chain.Batch{Verifier: testnet.New(memberCount, 1, parameters).Verifier, Parameters: parameters}, maxBatchSize, nil)
-	for member := range protocol.MemberID(4) {
-		require.NoError(t, runs.admitRun(member, maxBatchSize/4))
+	parameters.MaxBatchMiB = 8
+	for memberCount, honestSize := range map[int]int{13: maxBatchSize / 16, 40: maxBatchSize / 16, 300: 1<<16 - 1} {
+		runs := newCollection(&chain.Batch{Verifier: testnet.New(memberCount, 1, parameters).Verifier, Parameters: parameters}, maxBatchSize, nil)
+		liarCount, readSize := protocol.MemberID(protocol.ComputeFaultLimit(memberCount)), 0
+		for member := range liarCount {
+			size := maxBatchSize / 4
+			for runs.admitRun(member, size) != nil {
+				size -= 1024
+			}
+			readSize += size
+		}
+		require.LessOrEqual(t, readSize, 2*maxBatchSize, "memberCount=%d", memberCount)
+		require.NoError(t, runs.admitRun(liarCount, honestSize), "memberCount=%d", memberCount)
 	}
-	require.Error(t, runs.admitRun(4, maxBatchSize/4))
-	for member := range protocol.MemberID(8) {
-		require.NoError(t, runs.admitRun(4+member, maxBatchSize/8))
-	}
-	require.Error(t, runs.admitRun(12, maxBatchSize/8))
-	require.NoError(t, runs.admitRun(12, maxBatchSize/16))
 }

@@ -98,7 +98,7 @@ func (leader *Leader) leadBatch(collection *collection) error {
 	collection.waitForRuns(ctx, leader.Congestion.GetControl().HasHeadroom())
 	state, err := leader.WaitForState(ctx, batch)
 	if err != nil {
-		collection.buildContent(0)
+		collection.abortCollection()
 		return err
 	}
 	proposal := newProposal(batch, state, collection.buildContent(collection.capacity))

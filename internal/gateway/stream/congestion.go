@@ -16,6 +16,8 @@ const (
 	sealedSizeDecay = 0.84
 	// voidSizeCount is the number of consecutive batches among which two void ones show congestion.
 	voidSizeCount = 3
+	// sampleSizeDivisor divides the limit into the size below which a batch's delay says nothing about that limit.
+	sampleSizeDivisor = 4
 
 	minDecrease, maxDecrease = 0.25, 0.7
 	minIncrease, maxIncrease = 1.02, 2.0
@@ -43,37 +45,55 @@ func (dispersal Dispersal) computeHeadroom() float64 {
 // CongestionControl estimates the size of the largest batch that the network seals in time. A member leads too rarely to
 // measure that itself, so it learns from the batches of all leaders. The estimate affects only latency and throughput.
 //
-// Two void batches in close succession decrease it. A sealed batch increases it by its headroom, so it stays
-// near a real limit, and recovers at once from the void batches of faulty leaders. The zero value has no limit.
+// Two late void batches in close succession decrease it. A sealed batch moves it toward the product of its size and headroom,
+// so it stays near a real limit, and recovers within a few batches from those of faulty leaders. The zero value has no limit.
 type CongestionControl struct {
 	// sizeLimit is in bytes, or 0 for none.
 	sizeLimit int
-	// sealedSize is the decaying maximum of the sealed sizes.
-	sealedSize int
-	// voidSizes starts at the last batch, and has 0 for a sealed one.
-	voidSizes     [voidSizeCount - 1]int
-	lacksHeadroom bool
+	// sealedSize is the decaying maximum of the sealed sizes, and minSizeLimit that of the limits that they support.
+	sealedSize, minSizeLimit int
+	// voidSizes starts at the last batch, and has 0 unless that was late and void.
+	voidSizes [voidSizeCount - 1]int
+	// isLate is set if the last batch could not have taken twice as long, and lacksHeadroom if it was also large.
+	isLate, lacksHeadroom bool
 }
 
 // RecordOutcome is called once for each final batch whose shard has begun to arrive.
 func (control *CongestionControl) RecordOutcome(parameters protocol.Parameters, dispersal Dispersal, isSealed bool) {
 	headroom, previousVoidSize := dispersal.computeHeadroom(), slices.Max(control.voidSizes[:])
-	control.lacksHeadroom = dispersal.Size > minCongestedSize && headroom < maxIncrease
-	control.sealedSize = int(sealedSizeDecay * float64(control.sealedSize))
+	control.isLate = headroom < maxIncrease
+	control.lacksHeadroom = control.isLate && dispersal.Size > minCongestedSize
+	control.sealedSize, control.minSizeLimit = int(sealedSizeDecay*float64(control.sealedSize)), int(sealedSizeDecay*float64(control.minSizeLimit))
 	copy(control.voidSizes[1:], control.voidSizes[:])
-	if isSealed {
-		control.sealedSize, control.voidSizes[0] = max(control.sealedSize, dispersal.Size), 0
-		increased := max(minIncrease*float64(control.sizeLimit), min(1+headroomGain*(headroom-1), maxIncrease)*float64(min(dispersal.Size, control.sizeLimit)))
-		if control.sizeLimit = int(increased); control.sizeLimit >= parameters.GetMaxBatchBytes() {
-			control.sizeLimit = 0
+	control.voidSizes[0] = 0
+	switch {
+	case isSealed:
+		control.sealedSize = max(control.sealedSize, dispersal.Size)
+		control.minSizeLimit = max(control.minSizeLimit, computeIncrease(dispersal.Size, float64(dispersal.Size)*max(1, headroom)))
+		control.increaseLimit(dispersal.Size, headroom, parameters.GetMaxBatchBytes())
+	case control.lacksHeadroom: // With a prompt shard, the cause is an absent storer or the leader, and a smaller batch would be void too.
+		control.voidSizes[0] = dispersal.Size
+		if previousVoidSize > 0 {
+			// A faulty leader chooses the size and the delay of its void batch, but cannot undo what others have sealed.
+			decreased := max(int(min(max(headroom, minDecrease), maxDecrease)*float64(dispersal.Size)), control.minSizeLimit)
+			control.sizeLimit = max(minCongestedSize, min(control.GetSizeLimit(), decreased))
 		}
-		return
 	}
-	control.voidSizes[0] = dispersal.Size
-	if min(previousVoidSize, dispersal.Size) > minCongestedSize {
-		// A faulty leader chooses the size and the delay of its void batch, but cannot undo what others have sealed.
-		decreased := max(int(min(max(headroom, minDecrease), maxDecrease)*float64(dispersal.Size)), control.sealedSize)
-		control.sizeLimit = max(minCongestedSize, min(control.GetSizeLimit(), decreased))
+}
+
+// computeIncrease moves size toward targetSize, at most by the factor maxIncrease.
+func computeIncrease(size int, targetSize float64) int {
+	return int(min(float64(size)+headroomGain*(targetSize-float64(size)), maxIncrease*float64(size)))
+}
+
+// increaseLimit applies a sealed batch of size bytes. One busy firm fills only half of the limit, which must suffice to raise it.
+func (control *CongestionControl) increaseLimit(size int, headroom float64, maxBatchSize int) {
+	increased := int(minIncrease * float64(control.sizeLimit))
+	if size >= control.sizeLimit/sampleSizeDivisor {
+		increased = max(increased, computeIncrease(control.sizeLimit, headroom*float64(min(size, control.sizeLimit))))
+	}
+	if control.sizeLimit = increased; increased >= maxBatchSize {
+		control.sizeLimit = 0
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	congestedRunCount = 6
 	// minCongestionLimit is in bytes.
 	minCongestionLimit = 2 << 10
+	// promptIncrease multiplies that limit after a delivered run while shards arrive in time, as after an outage of storers.
+	promptIncrease = 4
 	// minRefusedSize is in bytes. The refusal of a smaller run probably has another cause than its size.
 	minRefusedSize = 32 << 10
 )
@@ -32,6 +34,22 @@ func SelectRuns(runs []*entry.Run, capacity int) []*entry.Run {
 		}
 	}
 	return sorted
+}
+
+// AddUnsplittableRun returns selected, a result of [SelectRuns], with one of the refused runs that have a single entry, if any.
+// Such a run cannot shrink, so smaller runs could otherwise displace it without end. selectIndex(n) is random and below n.
+// The content stays within maxBatchSize, if necessary without runs above equalShare bytes.
+func AddUnsplittableRun(selected, runs []*entry.Run, equalShare, maxBatchSize int, selectIndex func(int) int) []*entry.Run {
+	candidates := slices.DeleteFunc(slices.Clone(runs), func(run *entry.Run) bool { return len(run.Entries) > 1 || slices.Contains(selected, run) })
+	if len(candidates) == 0 {
+		return selected
+	}
+	added := candidates[selectIndex(len(candidates))]
+	retained := SelectRuns(selected, maxBatchSize-len(added.Encoded))
+	if len(retained) < len(selected) && len(selected[len(retained)].Encoded) <= equalShare {
+		return selected
+	}
+	return append(retained, added)
 }
 
 // Reply is a leader's answer to a run.
@@ -119,11 +137,16 @@ func (window *SendWindow) decideRuns(appliedBatch, cursor uint64) {
 	}
 }
 
-// updateCongestionLimit raises the limit by half for a delivered run. From congestedRunCount undelivered ones, it is half the size of run.
+// updateCongestionLimit raises the limit for a delivered run, only by half while shards are late.
+// From congestedRunCount undelivered ones, it is half the size of run.
 func (window *SendWindow) updateCongestionLimit(run sentRun, cursor uint64) {
 	if run.endSequence <= cursor {
 		window.undeliveredCount = 0
-		window.congestionLimit += window.congestionLimit / 2
+		if window.control.isLate {
+			window.congestionLimit += window.congestionLimit / 2
+		} else {
+			window.congestionLimit *= promptIncrease
+		}
 	} else if run.reply == ReplyAccepted {
 		if window.undeliveredCount++; window.undeliveredCount >= congestedRunCount {
 			window.congestionLimit = max(minCongestionLimit, run.size/2)

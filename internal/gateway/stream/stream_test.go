@@ -68,3 +68,29 @@ func TestSendWindowPipelinesAndRepeatsAfterFailures(t *testing.T) {
 		window.RecordReply(batch, step.reply)
 	}
 }
+
+func TestLeaderAddsOneRefusedRunOfSingleEntry(t *testing.T) {
+	small, medium, splittable := entry.NewRun(0, 0, 0, buildEntries(1)), entry.NewRun(1, 0, 0, buildEntries(5)), entry.NewRun(2, 0, 0, buildEntries(9))
+	large := entry.NewRun(3, 0, 0, []entry.Entry{entry.New([entry.SaltSize]byte{}, "k", make([]byte, entry.MaxDataSize))})
+	selected, totalSize := []*entry.Run{small, medium}, len(small.Encoded)+len(medium.Encoded)+len(large.Encoded)
+	addRun := func(equalShare, maxBatchSize int) []*entry.Run {
+		return stream.AddUnsplittableRun(selected, []*entry.Run{splittable, medium, large, small}, equalShare, maxBatchSize, func(int) int { return 0 })
+	}
+	require.Equal(t, []*entry.Run{small, medium, large}, addRun(len(medium.Encoded), totalSize))
+	require.Equal(t, []*entry.Run{small, large}, addRun(len(medium.Encoded)-1, totalSize-1))
+	require.Equal(t, selected, addRun(len(medium.Encoded), totalSize-1), "a run within an equal share must stay")
+}
+
+func TestSendWindowRecoversAfterOutageWithinFourRuns(t *testing.T) {
+	const outageBatchCount, maxRunSize = 20, 1 << 18
+	var window stream.SendWindow
+	var cursor uint64
+	var entries []entry.Entry
+	for batch := range uint64(outageBatchCount + 5) {
+		_, entries = window.SelectEntries(batch+1, batch, cursor, buildEntries(10_000), maxRunSize)
+		if window.RecordReply(batch+1, stream.ReplyAccepted); batch >= outageBatchCount {
+			cursor += uint64(len(entries))
+		}
+	}
+	require.Greater(t, len(entries)*entrySize, maxRunSize/10)
+}

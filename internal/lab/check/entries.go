@@ -88,7 +88,11 @@ func (c *entryChecker) checkCompleteness(result *Result) {
 	if len(c.batches) <= entryGraceBatchCount || len(c.applications) == 0 {
 		return
 	}
-	result.Note = c.describeLatencies()
+	latencies := c.collectLatencies()
+	result.Note = c.describeLatencies(latencies)
+	if actual, limit := latencies.ComputePercentile(99), time.Duration(c.run.MaxEntryP99); limit > 0 && actual > limit {
+		result.judgeCase(false, "entries had a latency of p99=%s, expected at most %s", actual, limit)
+	}
 	due, last := c.batches[len(c.batches)-1-entryGraceBatchCount], c.batches[len(c.batches)-1]
 	// The last batch can be recorded just after the observation ends on some host, whose members then count as absent.
 	set, grace := c.getVerifier(last).MemberSet, span{c.batches[len(c.batches)-entryGraceBatchCount].firstSeen, min(c.batches[len(c.batches)-2].firstSeen, c.end)}
@@ -124,8 +128,8 @@ func (c *entryChecker) checkCompleteness(result *Result) {
 	}
 }
 
-func (c *entryChecker) describeLatencies() string {
-	latencies, statusCounts := history.Histogram{}, make(map[document.SealStatus]int)
+func (c *entryChecker) collectLatencies() history.Histogram {
+	latencies := history.Histogram{}
 	for _, records := range c.applications {
 		var acknowledgedAt []history.Instant
 		for _, record := range records {
@@ -139,6 +143,11 @@ func (c *entryChecker) describeLatencies() string {
 			}
 		}
 	}
+	return latencies
+}
+
+func (c *entryChecker) describeLatencies(latencies history.Histogram) string {
+	statusCounts := make(map[document.SealStatus]int)
 	for _, batch := range iterateStream(slices.MaxFunc(c.applications, func(a, b []history.Record) int { return len(a) - len(b) })) {
 		statusCounts[batch.Status]++
 	}

@@ -68,6 +68,8 @@ type Run struct {
 	HasDefaultLimits bool `json:"default_limits,omitempty"`
 	// Exercises names the promises for which the run must have a case.
 	Exercises []string `json:"exercises,omitempty"`
+	// MaxEntryP99, unless it is 0, limits the time from an entry's acknowledgement until its firm's stream shows it.
+	MaxEntryP99 Duration `json:"max_entry_p99,omitempty"`
 	// RoundTrip and LossShare describe the worst path between members.
 	RoundTrip Duration `json:"round_trip,omitempty"`
 	LossShare float64  `json:"loss_share,omitempty"`

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -314,6 +315,7 @@ func (r *runner) recordRun() error {
 		Name: r.Plan.Name, Seed: r.Plan.Seed, Genesis: genesis, Byzantine: r.Plan.Liars, Shipped: r.assignment.shipped, Sites: r.Plan.Sites,
 		Start: history.NewInstant(r.Start), Duration: history.Duration(r.Plan.Duration), Expectations: r.Plan.Expectations,
 		HasDefaultLimits: r.Plan.HasDefaultLimits, Exercises: r.Plan.Exercises, RoundTrip: roundTrip, LossShare: lossShare,
+		MaxEntryP99: cmp.Or(r.Plan.Gateways, new(scenario.Gateways)).MaxEntryP99,
 	}})
 	return nil
 }

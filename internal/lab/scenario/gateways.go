@@ -7,6 +7,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/gatewayadversary"
+	"laketon.example/laketon/internal/lab/history"
 )
 
 // Gateways gives each member a gateway, which shares its kills, pauses, disk losses and network.
@@ -15,6 +16,8 @@ type Gateways struct {
 	EntriesPerSecond float64 `json:"entries_per_second"`
 	// Behaviours are those of the liars' gateways.
 	Behaviours []string `json:"behaviours"`
+	// MaxEntryP99 is as in [history.Run]. It bounds a promise, so it applies also without the scenario's expectations.
+	MaxEntryP99 history.Duration `json:"max_entry_p99"`
 }
 
 func (b *planBuilder) resolveGateways() error {
