@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
 )
 
@@ -42,6 +43,7 @@ func TestNodeWithFullDiskIsNotReadyUntilItHasSpace(t *testing.T) {
 	cluster.StopMember(3)
 	isFull.Store(true)
 	waitForSample(t, cluster.Members[0], "laketon_archive_write_failing", 1, 1)
+	cluster.WaitForLaterStatus(0, cluster.WaitForProgress(1, 0).Batch+signer.DefaultBlockCount, hasReason("vote_log_full"))
 	requireNotReady(t, cluster, 0, "vote_log_full")
 	waitForSample(t, cluster.Members[1], "laketon_quorum_margin", -1, -1)
 

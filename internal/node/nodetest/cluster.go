@@ -175,6 +175,20 @@ func (cluster *Cluster) WaitForBatch(index int, batch uint64) (certificate *docu
 	return certificate
 }
 
+// WaitForLaterStatus is WaitForStatus for a status that takes many batches, which a busy machine certifies slowly.
+// It fails if the member at index passes lastBatch first, or serves no new batch for Timeout.
+func (cluster *Cluster) WaitForLaterStatus(index int, lastBatch uint64, isExpected func(*document.Status) bool) {
+	cluster.t.Helper()
+	for batch := uint64(0); ; {
+		status := cluster.WaitForStatus(index, func(status *document.Status) bool { return status.Batch > batch || isExpected(status) })
+		if isExpected(status) {
+			return
+		}
+		batch = status.Batch
+		require.LessOrEqual(cluster.t, batch, lastBatch, "member %d did not reach the expected status: status=%+v", index, status)
+	}
+}
+
 // WaitForProgress returns the certificate that comes batchCount batches after the latest at the member at index.
 func (cluster *Cluster) WaitForProgress(index int, batchCount uint64) *document.Certificate {
 	cluster.t.Helper()

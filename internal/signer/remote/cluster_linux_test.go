@@ -32,7 +32,9 @@ func TestClusterOfRemoteSignersRecyclesLogsAndResumesAfterAllRestart(t *testing.
 	}
 	f.StartAll()
 	// Each batch takes two records.
-	f.WaitForBatch(0, signer.DefaultBlockCount/2+5)
+	for batch := range uint64(signer.DefaultBlockCount/2 + 5) {
+		f.WaitForBatch(0, batch+1)
+	}
 	for index, process := range signers {
 		process.stopProcess()
 		f.StopMember(index)

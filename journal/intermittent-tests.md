@@ -1,0 +1,8 @@
+# Tests that failed now and then
+
+Found by a model that ran the tests from a fresh clone and on busy cores. None of these was a fault of the product.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `observer.TestObserverStoresHandoverOfItsLatestBatch` | Its proxy refused every status after the first stream. Signing 160 batches could outlast that stream's stall timeout, and the observer then never reconnected. | The handover is built first. The proxy refuses a status only once the observer holds the last batch, which still excludes a fetch on reconnection. |
+| `TestNodeWithFullDiskIsNotReadyUntilItHasSpace`, `TestClusterOfRemoteSignersRecyclesLogsAndResumesAfterAllRestart` | Their set-up needs over 120 batches, within one fixed minute. | The minute applies to each batch. The first test limits the number of batches instead. |
