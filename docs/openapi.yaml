@@ -80,7 +80,7 @@ paths:
     put:
       operationId: sealBatch
       summary: Seal a batch that this member leads
-      description: The same digest again gives the same seal. Another digest gets 409, and a late request 410.
+      description: The same digest again gives the same seal. Another digest gets 409, and a void batch 410.
       security: [{token: []}]
       requestBody:
         required: true
@@ -477,7 +477,7 @@ components:
 
   parameters:
     Batch: {name: batch, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
-    AllowStale: {name: allow_stale, in: query, description: Answer from what the node holds even if it is stale., schema: {type: boolean, default: false}}
+    AllowStale: {name: allow_stale, in: query, description: Answer from what a stale node holds if it has caught up since its start., schema: {type: boolean, default: false}}
     MaxAge: {name: max_age, in: query, description: "The largest proved age of an answer about the present, such as 2s.", schema: {type: string}}
     StampWait: {name: wait, in: query, description: "How long to wait for a header, up to 60s. The default is 2.6s, or 5.2 periods if that is longer.", schema: {type: string}}
     Wait:

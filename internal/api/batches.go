@@ -143,6 +143,11 @@ func (server *Server) buildErrorAnswer(err error, status nodeView, subject strin
 	return answer{err: err, isProvisional: true}
 }
 
+// getKnownBatch returns the highest batch that the node knows to be certified, which may await its sync.
+func (server *Server) getKnownBatch() uint64 {
+	return max(server.config.Feed.GetAnnouncedBatch(), server.config.Trust.GetLastRetiredBatch())
+}
+
 // awaitView is getView once the batches that await their sync are delivered, so that no answer denies
 // a certificate that the node holds. If that times out, the view is not current.
 func (server *Server) awaitView(ctx context.Context) nodeView {
@@ -151,7 +156,7 @@ func (server *Server) awaitView(ctx context.Context) nodeView {
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxSyncWait)
 	defer cancel()
-	isDelivered := server.config.Feed.WaitForBatch(ctx, server.config.Feed.GetAnnouncedBatch())
+	isDelivered := server.config.Feed.WaitForBatch(ctx, server.getKnownBatch())
 	view := server.getView()
 	if !isDelivered {
 		view.IsCatchingUp, view.LeaderlessReason = true, ""
@@ -178,7 +183,7 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 		if err := checkFork(status.NodeStatus); err != nil {
 			return err
 		}
-		isSyncPending := server.config.Feed.GetAnnouncedBatch() > server.config.Feed.GetLatestBatch()
+		isSyncPending := status.trailsHandover || server.getKnownBatch() > server.config.Feed.GetLatestBatch()
 		result := lookUp(status, query)
 		mayWait := ctx.Err() == nil && !status.IsDetached && (query.Has("wait") || status.exceedsMaxAge)
 		if result.isProvisional && isSyncPending && !mayWait {

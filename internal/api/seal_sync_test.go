@@ -26,3 +26,25 @@ func TestSealDoesNotAwaitSyncOfLaterBatch(t *testing.T) {
 	}
 	require.Less(t, minDuration, 500*time.Millisecond)
 }
+
+func TestSealOfClosedBatchIsAnsweredFromItsFinalHeader(t *testing.T) {
+	digest := protocol.Hash{1}
+	for expected, recorded := range map[string]*protocol.Hash{"sealed": &digest, "409": {2}, "410": nil} {
+		certificates := network.BuildChain(3, func(header *protocol.Header) {
+			if header.Batch == 3 {
+				header.SealDigest = recorded
+			}
+		})
+		node := apitest.StartNode(t, network, api.Limits{})
+		// The engine holds all three batches, of which the last two await their sync.
+		node.SignSeal = func(context.Context, uint64, protocol.Hash) (protocol.SealClaim, error) {
+			go func() {
+				node.PublishCertificate(certificates[1])
+				node.PublishCertificate(certificates[2])
+			}()
+			return protocol.SealClaim{}, api.ErrSealTooLate
+		}
+		node.PublishCertificates(certificates[0])
+		require.Equal(t, expected, putSeal(t, node, 1, digest, "Bearer "+apitest.Token))
+	}
+}

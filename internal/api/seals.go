@@ -112,6 +112,25 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 	if err := checkFork(status.NodeStatus); err != nil {
 		return nil, err
 	}
+	header, seal, err := server.findOwnSeal(status, batch, digest)
+	if err != nil || seal.CoversDigest(digest) {
+		return seal, err
+	}
+	if err := server.checkAvailability(header, digest, availability); err != nil {
+		return nil, err
+	}
+	claim, err := server.config.SignSeal(ctx, batch, digest, availability)
+	if errors.Is(err, ErrSealTooLate) {
+		return server.awaitFinalSeal(ctx, batch, digest)
+	} else if err != nil {
+		return nil, explainSigningError(err, status)
+	}
+	server.config.Feed.PublishSeal(batch, claim)
+	return document.NewOpenSeal(seal.GetCertificate(), &claim), nil
+}
+
+// findOwnSeal returns the header and the seal of batch, if this member leads it and the seal is for digest or open without one.
+func (server *Server) findOwnSeal(status nodeView, batch uint64, digest protocol.Hash) (*protocol.Header, *document.Seal, error) {
 	var seal *document.Seal
 	r, err := server.config.Feed.GetRecord(batch)
 	if err == nil {
@@ -119,27 +138,29 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 	}
 	switch {
 	case err != nil:
-		return nil, server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", batch)).err
+		return nil, nil, server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", batch)).err
 	case r.Header.Leader != status.Member:
-		return nil, newProblem(document.ProblemNotLeader, "batch=%d has leader=%d, and this node is member %d", batch, r.Header.Leader, status.Member)
+		return nil, nil, newProblem(document.ProblemNotLeader, "batch=%d has leader=%d, and this node is member %d", batch, r.Header.Leader, status.Member)
 	case status.IsDetached && !seal.IsFinal:
-		return nil, status.explainUnavailable(fmt.Sprintf("the seal of batch=%d", batch))
+		return nil, nil, status.explainUnavailable(fmt.Sprintf("the seal of batch=%d", batch))
 	case seal.CoversDigest(digest):
-		return seal, nil
 	case seal.Digest != nil:
-		return nil, newProblem(document.ProblemSealConflict, "batch=%d is sealed with digest=%s", batch, seal.Digest)
+		return nil, nil, newProblem(document.ProblemSealConflict, "batch=%d is sealed with digest=%s", batch, seal.Digest)
 	case seal.IsFinal:
-		return nil, newProblem(document.ProblemSealTooLate, "batch=%d is void: the header of batch %d records no seal", batch, seal.CertificateBatch)
+		return nil, nil, newProblem(document.ProblemSealTooLate, "batch=%d is void: the header of batch %d records no seal", batch, seal.CertificateBatch)
 	}
-	if err := server.checkAvailability(r.Header, digest, availability); err != nil {
-		return nil, err
+	return r.Header, seal, nil
+}
+
+// awaitFinalSeal answers for a batch that the engine has closed before the feed. Only the header that records the seal shows whether the batch is void.
+func (server *Server) awaitFinalSeal(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
+	server.config.Feed.WaitForBatch(ctx, batch+uint64(server.getParameters().SealLag))
+	status := server.getView()
+	_, seal, err := server.findOwnSeal(status, batch, digest)
+	if err == nil && !seal.IsFinal {
+		return nil, status.explainUnavailable(fmt.Sprintf("the outcome of batch=%d", batch))
 	}
-	claim, err := server.config.SignSeal(ctx, batch, digest, availability)
-	if err != nil {
-		return nil, explainSigningError(err, status)
-	}
-	server.config.Feed.PublishSeal(batch, claim)
-	return document.NewOpenSeal(seal.GetCertificate(), &claim), nil
+	return seal, err
 }
 
 // explainSigningError returns the problem for an error of [Config.SignSeal] or a [GatewaySigner].

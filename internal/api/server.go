@@ -43,6 +43,8 @@ type NodeStatus struct {
 	ClockOffsetMillis int64
 	// IsCatchingUp means that batches after the node's latest may already exist.
 	IsCatchingUp bool
+	// MayLackDeliveredBatch means that the node has not caught up since its start, so an earlier process may have delivered later batches.
+	MayLackDeliveredBatch bool
 	// IsStale is the result of package freshness. Each change of it, or of IsDetached, wakes the readers of the feed.
 	IsStale bool
 	// IsDetached means that the node is stale, and would not serve the next batch even if one were certified. It ends streams and waits.

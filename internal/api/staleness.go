@@ -16,16 +16,20 @@ type nodeView struct {
 	allowsStale bool
 	// exceedsMaxAge means that the node has proved no age within the request's max_age.
 	exceedsMaxAge bool
+	// trailsHandover means that the node serves a handover whose batch is after its latest.
+	trailsHandover bool
 }
 
-func (server *Server) getView() nodeView { return nodeView{NodeStatus: server.config.GetStatus()} }
+func (server *Server) getView() nodeView {
+	return nodeView{NodeStatus: server.config.GetStatus(), trailsHandover: server.config.Trust.GetLastRetiredBatch() > server.config.Feed.GetLatestBatch()}
+}
 
 // IsCurrent is the value of document.CurrentHeader.
 func (status NodeStatus) IsCurrent() bool { return !status.IsCatchingUp && !status.IsStale }
 
 // mayAnswer reports whether the node may call a batch the latest, or say that something does not exist.
 func (view nodeView) mayAnswer() bool {
-	return (view.IsCurrent() || view.allowsStale) && !view.exceedsMaxAge
+	return (view.IsCurrent() || view.allowsStale && !view.MayLackDeliveredBatch) && !view.exceedsMaxAge && !view.trailsHandover
 }
 
 // explainUnavailable returns the problem for a subject that another node may hold.
@@ -33,6 +37,8 @@ func (view nodeView) explainUnavailable(subject string) error {
 	switch {
 	case view.exceedsMaxAge:
 		return newProblem(document.ProblemCatchingUp, "%s is not available: the node cannot prove an age within max_age after batch %d; ask another node", subject, view.Batch)
+	case view.allowsStale && view.MayLackDeliveredBatch:
+		return newProblem(document.ProblemCatchingUp, "%s is not available: the node has not caught up since its start, and may have delivered batches after %d before it; ask another node", subject, view.Batch)
 	case view.IsStale:
 		return newProblem(document.ProblemCatchingUp, "%s is not available: the node is stale, with state=%s reason=%q peerCount=%d after batch %d; ask another node",
 			subject, view.State, view.Reason, view.PeerCount, view.Batch)

@@ -119,7 +119,7 @@ func TestSealAnswers(t *testing.T) {
 	assert.Equal(t, "403", putSeal(t, node, 2, digest, bearer))
 	assert.Equal(t, "410", putSeal(t, node, 5, digest, bearer))
 	var expected string
-	for signErr, expected = range map[error]string{api.ErrSealConflict: "409", api.ErrSealTooLate: "410", assert.AnError: "503"} {
+	for signErr, expected = range map[error]string{api.ErrSealConflict: "409", api.ErrSealTooLate: "503", assert.AnError: "503"} {
 		assert.Equal(t, expected, putSeal(t, node, 9, digest, bearer))
 	}
 

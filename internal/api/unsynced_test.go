@@ -4,8 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
 )
 
 func TestNeverDenyBatchThatAwaitsItsSync(t *testing.T) {
@@ -23,4 +27,17 @@ func TestArchivedBatchOfUnknownSetIsUnavailable(t *testing.T) {
 	certificate.Header.MemberSetHash[0]++
 	node.StoreCertificates(&certificate)
 	assertAnswers(t, node, map[string]string{"/v1/batches/1": "503 catching-up"})
+}
+
+func TestNeverDenyBatchOfServedHandover(t *testing.T) {
+	t.Parallel()
+	changing := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 16, SealLag: 2})
+	certificates, _ := changing.HandOver(testnet.Edit{JoinCount: 1}, nil)
+	node := apitest.StartNode(t, changing, api.Limits{})
+	node.PublishCertificates(certificates[:15]...)
+	for _, target := range []string{"/v1/batches/latest", "/v1/batches/16?allow_stale=true"} {
+		require.Equal(t, "503 catching-up", getAnswer(t, node, target), target)
+	}
+	node.PublishCertificates(certificates[15])
+	require.Equal(t, "404 batch-not-found", getAnswer(t, node, "/v1/batches/17"))
 }

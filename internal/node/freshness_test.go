@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/node/route"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
@@ -141,4 +144,22 @@ func TestNodeIsNotCurrentWhilePeersReportLaterBatches(t *testing.T) {
 	requireUnavailable(t, url, 1500*time.Millisecond)
 	isDiscarding.Store(false)
 	waitForStatusCode(t, url, http.StatusOK)
+}
+
+func TestRestoredNodeDoesNotDenyDeliveredBatchToStaleReader(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	member, batch := cluster.Members[0], cluster.WaitForProgress(0, 2*protocol.MaxSealLag).Batch
+	for index := range cluster.Members {
+		cluster.StopMember(index)
+	}
+	require.NoError(t, os.RemoveAll(member.Config.DataDirectory))
+	require.NoError(t, os.Remove(member.Config.VoteLogFile))
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
+	for _, subject := range []string{"latest", fmt.Sprint(batch)} {
+		require.Equal(t, http.StatusServiceUnavailable, fetchStatusCode(t, member.APIURL+"/v1/batches/"+subject+"?allow_stale=true"), subject)
+	}
+	cluster.StartAll()
+	waitForStatusCode(t, member.APIURL+"/v1/batches/1000000?allow_stale=true", http.StatusNotFound)
 }

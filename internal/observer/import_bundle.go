@@ -79,7 +79,7 @@ func (s *store) importBundle(ctx context.Context, readBundle BundleReader, check
 
 // addAuditedHandovers stores the handovers of audited up to checkpointBatch, unless the store contradicts them.
 func (s *store) addAuditedHandovers(audited *protocol.TrustStore, checkpointBatch uint64) error {
-	for findLastRetiredBatch(audited) > checkpointBatch {
+	for audited.GetLastRetiredBatch() > checkpointBatch {
 		audited = copyWithoutHooks(audited, audited.GetLatestVerifier().MemberSet.Number-1)
 	}
 	if handover := findConflictingHandover(s.trust, audited); handover != nil {

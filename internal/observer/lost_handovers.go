@@ -27,7 +27,7 @@ func (s *store) lacksKnownHandover(trust *protocol.TrustStore) bool {
 // lacksHandover reports whether trust lacks the member set of header, or the one that it hands over to.
 func lacksHandover(trust *protocol.TrustStore, header *protocol.Header) bool {
 	verifier, err := trust.FindVerifier(header.MemberSetHash)
-	return err != nil || verifier.IsHandover(header) && header.Batch > findLastRetiredBatch(trust)
+	return err != nil || verifier.IsHandover(header) && header.Batch > trust.GetLastRetiredBatch()
 }
 
 // refuseUnstagedHandovers is the CheckHandovers hook of s.trust.

@@ -28,14 +28,7 @@ const (
 var errNotLinked = errors.New("no hash links the certificate of a retired member set to the stored history")
 
 // getLastRetiredBatch returns the batch of the latest handover, or 0.
-func (s *store) getLastRetiredBatch() uint64 { return findLastRetiredBatch(s.trust) }
-
-func findLastRetiredBatch(trust *protocol.TrustStore) uint64 {
-	if handovers := trust.ListHandovers(); len(handovers) > 0 {
-		return handovers[len(handovers)-1].Certificate.Header.Batch
-	}
-	return 0
-}
+func (s *store) getLastRetiredBatch() uint64 { return s.trust.GetLastRetiredBatch() }
 
 // findFinalCertificate returns the certificate of the handover that has retired the member set of header, or nil.
 func (s *store) findFinalCertificate(header *protocol.Header) *protocol.LeaderCertificate {

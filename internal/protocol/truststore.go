@@ -174,6 +174,14 @@ func (store *TrustStore) ListHandovers() []*Handover {
 	return slices.Clip(store.handovers)
 }
 
+// GetLastRetiredBatch returns the batch of the last of [TrustStore.ListHandovers], or 0.
+func (store *TrustStore) GetLastRetiredBatch() uint64 {
+	if handovers := store.ListHandovers(); len(handovers) > 0 {
+		return handovers[len(handovers)-1].Certificate.Header.Batch
+	}
+	return 0
+}
+
 // CheckHeader returns the verifier of header's member set if that set was in
 // office for it. It verifies no signature.
 func (store *TrustStore) CheckHeader(header *Header) (*Verifier, error) {

@@ -64,6 +64,7 @@ type conditions struct {
 	freshness       freshness.State
 	lastTimelyBatch uint64
 	isPaused        bool
+	hasCaughtUp     bool
 
 	isVoteLogFull, isVoteLogSlow                                    bool
 	areSignerKeysMissing, isSignerClockWrong, hasSignerClockStepped bool
@@ -112,7 +113,7 @@ func (c *conditions) computeStatus() api.NodeStatus {
 	status := api.NodeStatus{
 		Member: c.self, Round: c.Round, Batch: min(c.Batch, c.Delivery.Batch), Coordinator: c.Coordinator,
 		PeerCount: c.PeerCount, ClockOffsetMillis: c.ClockOffset.Milliseconds(), IsIsolated: c.IsIsolated,
-		IsStale: c.freshness.IsStale, IsCatchingUp: c.MayLackBatch() || c.isPaused,
+		IsStale: c.freshness.IsStale, IsCatchingUp: c.MayLackBatch() || c.isPaused, MayLackDeliveredBatch: !c.hasCaughtUp,
 		HasUnstoredProof: c.hasUnstoredProof,
 		IsForked:         reason == consensus.ReasonFork,
 	}

@@ -23,6 +23,8 @@ type Board struct {
 	Clock     *core.Clock
 	Freshness *freshness.Tracker
 	snapshot  atomic.Pointer[Snapshot]
+	// hasCaughtUp means that some snapshot of this process has lacked no batch.
+	hasCaughtUp atomic.Bool
 
 	// IsVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
 	IsVoteLogFull atomic.Bool
@@ -47,7 +49,12 @@ func NewBoard(self protocol.MemberID, clock *core.Clock, engine *consensus.Engin
 func (board *Board) GetSnapshot() *Snapshot { return board.snapshot.Load() }
 
 // StoreSnapshot is called only by the voting loop.
-func (board *Board) StoreSnapshot(snapshot *Snapshot) { board.snapshot.Store(snapshot) }
+func (board *Board) StoreSnapshot(snapshot *Snapshot) {
+	board.snapshot.Store(snapshot)
+	if !snapshot.MayLackBatch() {
+		board.hasCaughtUp.Store(true)
+	}
+}
 
 func (board *Board) isVoteLogSlow(now time.Duration) bool {
 	slowFrom := time.Duration(board.voteLogSlowFrom.Load())
@@ -61,6 +68,7 @@ func (board *Board) readConditions() conditions {
 	return conditions{
 		Snapshot: *snapshot, self: board.self, freshness: state, lastTimelyBatch: board.Freshness.GetLastTimelyBatch(),
 		isPaused:              snapshot.Pauses.IsPaused(now),
+		hasCaughtUp:           board.hasCaughtUp.Load(),
 		hasUnstoredProof:      board.isProofWriteFailing.Load() || board.isProofWriteSlow.Load(),
 		isVoteLogFull:         board.IsVoteLogFull.Load() || board.isProofWriteFailing.Load(),
 		isVoteLogSlow:         board.isVoteLogSlow(now) || board.isProofWriteSlow.Load(),
