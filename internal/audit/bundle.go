@@ -198,7 +198,8 @@ type Extent struct {
 // CheckRequest returns nil if the bundle has the batches that request asks for.
 func (extent *Extent) CheckRequest(request document.ExportRequest) error {
 	expected := Manifest{extent.NetworkID, cmp.Or(request.FromBatch, extent.FirstBatch), cmp.Or(request.ToBatch, extent.LastBatch), request.InstantUnixMillis}
-	if !bytes.Equal(codec.Encode(&extent.Manifest), codec.Encode(&expected)) || extent.LastCheckpointBatch < request.CheckpointBatch {
+	hasCheckpoint := request.CheckpointBatch == 0 || extent.FirstCheckpointBatch <= request.CheckpointBatch && request.CheckpointBatch <= extent.LastCheckpointBatch
+	if !bytes.Equal(codec.Encode(&extent.Manifest), codec.Encode(&expected)) || !hasCheckpoint {
 		return fmt.Errorf("%w: content=%s, expected %s up to checkpoint batch %d", ErrInvalidBundle, document.Encode(extent), document.Encode(expected), request.CheckpointBatch)
 	}
 	return nil

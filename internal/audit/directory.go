@@ -121,6 +121,9 @@ func (directory *Directory) readTail(file *bundleFile, isKnownEvidence map[strin
 			directory.history.latestBatch++
 		case current.kind == recordCertificate:
 			header, err := decodeHeader(current.payload)
+			if header.Batch != directory.extension.lastBatch+1 {
+				directory.extension.runStart = header.Batch
+			}
 			directory.extension.records, directory.extension.lastBatch = append(directory.extension.records, current), header.Batch
 			return err
 		}
@@ -134,6 +137,10 @@ func (directory *Directory) PrepareExport(ctx context.Context, request document.
 	history := &directory.history
 	isExtended := directory.extension != nil &&
 		(request.CheckpointBatch == 0 || history.latestBatch < request.CheckpointBatch && request.CheckpointBatch <= directory.extension.lastBatch)
+	if batch := request.CheckpointBatch; isExtended && batch != 0 && batch < directory.extension.runStart {
+		return nil, fmt.Errorf("%w: the bundles lack checkpoint_batch=%d, expected at most %d, or %d to %d",
+			ErrInvalidRange, batch, history.latestBatch, directory.extension.runStart, directory.extension.lastBatch)
+	}
 	if isExtended {
 		request.CheckpointBatch = min(request.CheckpointBatch, history.latestBatch)
 	}

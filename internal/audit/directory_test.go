@@ -77,6 +77,17 @@ func TestDirectoryOfBundles(t *testing.T) {
 		}
 	})
 
+	t.Run("CheckpointInGapIsRefused", func(t *testing.T) {
+		path, request := writeBundles(t, source, [2]uint64{1, 200}), document.ExportRequest{CheckpointBatch: 500}
+		_, err := exportDirectory(t, path, request)
+		require.ErrorContains(t, err, "expected at most 208, or 669 to 700")
+		bundle, err := exportDirectory(t, path, document.ExportRequest{})
+		require.NoError(t, err)
+		extent, err := audit.ReadExtent(bytes.NewReader(bundle))
+		require.NoError(t, err)
+		require.ErrorIs(t, extent.CheckRequest(request), audit.ErrInvalidBundle)
+	})
+
 	t.Run("RefusalsNameTheFile", func(t *testing.T) {
 		damaged, emptied := writeBundles(t, source, [2]uint64{1, 600}, [2]uint64{601, 700}), writeBundles(t, source, [2]uint64{1, 5}, [2]uint64{6, 9})
 		content, err := os.ReadFile(filepath.Join(damaged, "1.bundle"))

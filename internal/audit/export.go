@@ -58,8 +58,9 @@ type Export struct {
 
 // extension is a history proof and the certificates after it, up to lastBatch, copied from another bundle.
 type extension struct {
-	records   []record
-	lastBatch uint64
+	records []record
+	// runStart is the first of the consecutive batches that end with lastBatch.
+	runStart, lastBatch uint64
 }
 
 // PrepareExport resolves request against source. It reads only a few certificates, unless the history tree must be recomputed.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
@@ -96,4 +97,22 @@ func TestVerifiersRefuseBundleThatContradictsEarlySeal(t *testing.T) {
 			require.Equal(t, expectedRefused != "", strings.Contains(output, "parent_seal of batch 2"), output)
 		}
 	}
+}
+
+func TestLostQuorumProcedureVoidsOnlyOpenBatches(t *testing.T) {
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 16, SealLag: 2}.UpgradeFormat(80))
+	chain := network.BuildChain(3, func(header *protocol.Header) {
+		if header.Batch == 3 {
+			header.ParentSeal = &protocol.Hash{1}
+		}
+	})
+	fixture := &verdictFixture{t: t, directory: t.TempDir(), network: network, chain: chain}
+	fixture.writeDocuments("genesis", apitest.BuildGenesis(network))
+	fixture.exportBundle("final.bundle", chain, audit.Source{})
+	output, exitStatus := fixture.runProgram([]string{"laketon", "audit"}, "--json final.bundle")
+	require.Equal(t, exitSuccess, exitStatus, output)
+	require.Regexp(t, `(?s)"seal_status":"void".*"seal_status":"sealed".*"seal_status":"open"`, output)
+	manual, err := os.ReadFile("../../docs/old-networks.md")
+	require.NoError(t, err)
+	require.Contains(t, string(manual), "lists as `open` are void")
 }

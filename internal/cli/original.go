@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/sha256"
-	"fmt"
 	"hash"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -68,25 +66,15 @@ func (original *originalFile) readDigests(command *cobra.Command, results []*ver
 	return copyInputFile(command, io.MultiWriter(writers...), original.path)
 }
 
-// checkResults marks those of results, the documents of one file, that are about the original. If none is, it refuses all.
-func (original *originalFile) checkResults(results []*verifyResult) {
-	if original.path == "" {
-		return
+// matchesResult reports whether result is about the original, which has been read.
+func (original *originalFile) matchesResult(result *verifyResult) bool {
+	if token := result.token; token != nil {
+		return bytes.Equal(token.Imprint, original.hashers[token.Algorithm].Sum(nil))
 	}
-	digest := protocol.Hash(original.hashers[crypto.SHA256].Sum(nil))
-	isMatch := func(result *verifyResult) bool {
-		if token := result.token; token != nil {
-			return bytes.Equal(token.Imprint, original.hashers[token.Algorithm].Sum(nil))
-		}
-		proof, hasDigest := result.Document.(document.DigestProof)
-		return hasDigest && proof.CoversDigest(digest)
-	}
-	hasMatch := slices.ContainsFunc(results, isMatch)
-	for _, result := range results {
-		if isMatch(result) {
-			result.Summary += "; matches " + original.path
-		} else if result.IsValid && !hasMatch {
-			result.setRefusal(fmt.Errorf("the document is not for %s, which has digest %s: it proves that %s", original.path, digest, result.Summary))
-		}
-	}
+	proof, hasDigest := result.Document.(document.DigestProof)
+	return hasDigest && proof.CoversDigest(original.getDigest())
+}
+
+func (original *originalFile) getDigest() protocol.Hash {
+	return protocol.Hash(original.hashers[crypto.SHA256].Sum(nil))
 }

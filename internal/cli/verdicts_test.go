@@ -3,6 +3,7 @@ package cli
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"flag"
 	"hash/crc32"
 	"net/http/httptest"
@@ -132,6 +133,7 @@ func createVerdictFixture(t *testing.T) *verdictFixture {
 	f.writeDocuments("lines", document.NewHandovers(network.Trust, 0), buildReceipt(chain[1]), f.renderCertificate(chain[11]))
 	f.writeDocuments("watched", document.NewOpenRound(8, document.RoundLeaderless, "timeout"), f.renderCertificate(chain[6]))
 	f.writeDocuments("claims", document.NewOpenRound(7, document.RoundLeaderless, "timeout"), document.NewOpenRound(8, document.RoundLeaderless, "timeout"))
+	f.writeDocuments("void-seal-and-receipt", document.NewHandovers(network.Trust, 0), document.NewFinalSeal(f.renderCertificate(chain[11])), buildReceipt(chain[1]))
 	f.writeDocuments("mixed-lines", buildReceipt(chain[1]), buildReceipt(forged[1]))
 	f.writeBundle("2.bundle", 2, 2, nil, handover)
 	f.writeBundle("in-slot.bundle", 4, 4, new(chain[4].Header.TimeUnixMillis-2), handover)
@@ -179,6 +181,11 @@ func TestVerifiersGiveExpectedVerdicts(t *testing.T) {
 		{"--handovers handovers", "watched", "watched", "document 2: valid"},
 		{"--handovers handovers", "claims", "", "final"},
 		{"--file genesis", "lines", "", ""},
+		{"--file contract --type seal --batch 1", "final-seal receipt lines", "final-seal", "expected seal"},
+		{"--file contract --type seal --batch 2", "final-seal", "", "batch=1, expected 2"},
+		{"--type entry_proof", "final-seal", "", "expected entry_proof"},
+		{"--file contract", "void-seal-and-receipt", "", "expected seal"},
+		{"", "void-seal-and-receipt", "void-seal-and-receipt", "void"},
 
 		{"", "forged-receipt", "forged-receipt", ""},
 		{"--handovers handovers", "batch-1 receipt batch-2 batch-3 batch-12", "batch-1 receipt batch-2 batch-3 batch-12", ""},
@@ -304,4 +311,14 @@ func TestVerifiersRefuseSecondValueOfFlag(t *testing.T) {
 			assert.Contains(t, output, "run the command once for each")
 		}
 	}
+}
+
+func TestVerifyNamesBatchOfCertificate(t *testing.T) {
+	output, exitStatus := createVerdictFixture(t).runProgram(listVerifierPrograms()[0], "--json final-seal")
+	require.Equal(t, exitSuccess, exitStatus, output)
+	var verdict struct {
+		CertificateBatch uint64 `json:"certificate_batch"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(output), &verdict))
+	require.EqualValues(t, 3, verdict.CertificateBatch)
 }

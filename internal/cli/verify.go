@@ -26,6 +26,8 @@ type verifyResult struct {
 	Summary  string         `json:"summary,omitempty"`
 	Document document.Proof `json:"document,omitempty"`
 	Error    string         `json:"error,omitempty"`
+	// CertificateBatch is the highest batch among the certificates in Document.
+	CertificateBatch uint64 `json:"certificate_batch,omitempty"`
 
 	isUnreadable bool
 	// token is set if Document is the receipt of a valid RFC 3161 token.
@@ -51,7 +53,10 @@ func newVerifyCommand() *cobra.Command {
 printed them, and tokens from 'laketon tsa'. No node is contacted. Documents that cannot belong to one history are refused.
 
 Keys that were retired long ago may have leaked. With --checkpoint, a document is valid only if it is in that header's
-history. A --bundle that has the document's batch proves that, and also supplies the handovers.
+history. A --bundle proves that, and also supplies the handovers. It must have the batch of the document's certificate,
+which --json prints as certificate_batch.
+
+Anyone can obtain a receipt of any file. To check a seal or an entry, require its --type, and for a seal its --batch.
 
 Every document is checked. The exit status is 2 if one is unreadable, and otherwise 1 if one is refused.`,
 		Example: `  curl -s http://127.0.0.1:7001/v1/batches/latest > certificate.json
@@ -61,9 +66,12 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 	}
 	var flags trustFlags
 	addTrustFlags(command, &flags)
-	output, original, parseCheckpoint := AddOutputFlag(command), addOriginalFlag(command), addCheckpointFlag(command)
+	output, expected, parseCheckpoint := AddOutputFlag(command), addExpectationFlags(command), addCheckpointFlag(command)
 	bundlePath := command.Flags().String("bundle", "", "`FILE` from laketon export, or a directory of consecutive ones, whose history the documents must agree with")
 	command.RunE = func(_ *cobra.Command, paths []string) (err error) {
+		if err := expected.checkFlags(command); err != nil {
+			return err
+		}
 		set := new(audit.DocumentSet)
 		if set.Checkpoint, err = parseCheckpoint(); err != nil {
 			return err
@@ -77,11 +85,11 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 				return err
 			}
 			flags.trust = verified // The cache saves only signature checks, so it may hold refused handovers.
-			if err := original.readDigests(command, slices.Concat(results...)); err != nil {
+			if err := expected.original.readDigests(command, slices.Concat(results...)); err != nil {
 				return err
 			}
 			for _, fileResults := range results {
-				original.checkResults(fileResults)
+				expected.checkResults(fileResults)
 			}
 			return printVerdicts(output, slices.Concat(results...))
 		}
@@ -145,6 +153,9 @@ func buildResults(path string, verdicts []audit.Verdict, documents [][]byte) (re
 		switch valid := verdict.Result; {
 		case valid != nil:
 			result.IsValid, result.Type, result.Summary, result.Document = true, valid.Type, valid.Summary, valid.Proof
+			for _, certificate := range document.ListCertificates(valid.Proof) {
+				result.CertificateBatch = max(result.CertificateBatch, certificate.Header.Batch)
+			}
 		case verdict.Refusal == nil || isSupersededClaim(documents[index], certificates):
 			continue
 		default:

@@ -27,19 +27,19 @@ func (s *store) addProof(proof *protocol.Evidence) {
 	s.followHandovers()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// Without the lost handover, expired keys would count as current.
-	if !s.hasLostHandover() && s.appendProof(proof) {
+	if s.appendProof(proof, s.hasLostHandover()) {
 		s.saveFindings()
 	}
 }
 
-func (s *store) appendProof(proof *protocol.Evidence) (isAppended bool) {
+// appendProof needs requiresConviction while a handover is lost, because expired keys would count as current.
+func (s *store) appendProof(proof *protocol.Evidence, requiresConviction bool) (isAppended bool) {
 	verifier, err := s.trust.FindVerifier(proof.First.MemberSetHash)
 	if err != nil {
 		return false
 	}
 	added := slices.DeleteFunc(verifier.MemberSet.ListIDs(proof.ComputeAccused()), func(id protocol.MemberID) bool {
-		return !s.isAdmissible(verifier, id) || slices.ContainsFunc(s.findings.Proofs, func(held evidence.Proof) bool {
+		return !s.isAdmissible(verifier, id) || requiresConviction && !s.isConvicted(verifier, id) || slices.ContainsFunc(s.findings.Proofs, func(held evidence.Proof) bool {
 			return held.Evidence.First.MemberSetHash == verifier.MemberSetHash && slices.Contains(held.Accused, id)
 		})
 	})
@@ -56,7 +56,7 @@ func (s *store) recordFork(fork *archive.ForkError) {
 	// Two commits of one round also identify the members that signed both.
 	proof := protocol.NewEvidence(fork.Stored.BuildCommit(), fork.Received.BuildCommit())
 	if _, err := s.verifyProof(proof); err == nil {
-		s.appendProof(proof)
+		s.appendProof(proof, false)
 	}
 	s.saveFindings()
 	s.feed.NotifyArchiveChanged()
@@ -83,7 +83,12 @@ func (s *store) isAdmissible(verifier *protocol.Verifier, id protocol.MemberID) 
 	head := &latest.Header
 	// No header follows a fork.
 	isRecent := s.isForked.Load() || time.Since(time.UnixMilli(head.TimeUnixMillis)) <= protocol.RetentionTime
-	return isRecent && !protocol.IsTermExpired(s.trust.GetTerm(verifier), head) || evidence.HasConvicted(s.trust, head, verifier, id)
+	return isRecent && !protocol.IsTermExpired(s.trust.GetTerm(verifier), head) || s.isConvicted(verifier, id)
+}
+
+// isConvicted requires a latest certificate.
+func (s *store) isConvicted(verifier *protocol.Verifier, id protocol.MemberID) bool {
+	return evidence.HasConvicted(s.trust, &s.latest.Load().Header, verifier, id)
 }
 
 // updateAccused derives the accused members and the missing proofs from the stored proofs.

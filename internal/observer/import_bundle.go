@@ -17,8 +17,8 @@ import (
 // BundleReader passes a bundle to consume, from its start at each call.
 type BundleReader func(ctx context.Context, consume func(io.Reader) error) error
 
-// ImportBundle stores the reported batches, handovers and proofs of a bundle in a stopped member's data directory.
-// It stores nothing unless every signature is valid and checkpoint authenticates all those batches.
+// ImportBundle stores the certificates, handovers and proofs of a bundle in a stopped member's data directory.
+// It stores nothing unless every signature is valid and checkpoint authenticates all reported batches.
 func ImportBundle(ctx context.Context, config Config, readBundle BundleReader, checkpoint protocol.Hash) (result ImportResult, err error) {
 	var failure error
 	destination, err := openStore(config, func(err error) { failure = cmp.Or(failure, err) })
@@ -51,13 +51,21 @@ func (s *store) importBundle(ctx context.Context, readBundle BundleReader, check
 	} else if report.CheckpointBatch < report.LastBatch {
 		return fmt.Errorf("%w: the checkpoint is of batch %d, expected at least lastBatch=%d", ErrIncomplete, report.CheckpointBatch, report.LastBatch)
 	}
-	if err := cmp.Or(s.addAuditedHandovers(audited, report.CheckpointBatch), s.archive.VerifyAllRecords(ctx)); err != nil {
+	lastBatch := report.CheckpointBatch
+	if err := cmp.Or(s.addAuditedHandovers(audited, lastBatch), s.archive.VerifyAllRecords(ctx)); err != nil {
 		return err
+	}
+	// The batches after the checkpoint rest on signatures. As from a node, they count only if their keys are not known to be retired.
+	if !s.hasLostHandover() && !isLongerChain(s.trust, audited) {
+		lastBatch = report.LatestBatch
+		if err := s.addAuditedHandovers(audited, lastBatch); err != nil {
+			return err
+		}
 	}
 	var proofs []*protocol.Evidence
 	err = readBundle(ctx, audit.Visitor{
 		VisitCertificate: func(certificate *protocol.LeaderCertificate) error {
-			if certificate.Header.Batch > report.LastBatch {
+			if certificate.Header.Batch > lastBatch {
 				return nil
 			}
 			return cmp.Or(s.archive.PutCertificate(certificate), ctx.Err())
@@ -77,9 +85,9 @@ func (s *store) importBundle(ctx context.Context, readBundle BundleReader, check
 	return err
 }
 
-// addAuditedHandovers stores the handovers of audited up to checkpointBatch, unless the store contradicts them.
-func (s *store) addAuditedHandovers(audited *protocol.TrustStore, checkpointBatch uint64) error {
-	for audited.GetLastRetiredBatch() > checkpointBatch {
+// addAuditedHandovers stores the handovers of audited up to lastBatch, unless the store contradicts them.
+func (s *store) addAuditedHandovers(audited *protocol.TrustStore, lastBatch uint64) error {
+	for audited.GetLastRetiredBatch() > lastBatch {
 		audited = copyWithoutHooks(audited, audited.GetLatestVerifier().MemberSet.Number-1)
 	}
 	if handover := findConflictingHandover(s.trust, audited); handover != nil {

@@ -92,7 +92,7 @@ func (s *store) accuseCurrentKeys(stored, received *protocol.LeaderCertificate) 
 		return false
 	}
 	count := evidence.CountCurrentKeys(latest, verifier, proof.ComputeAccused())
-	if count > 0 && s.appendProof(proof) {
+	if count > 0 && s.appendProof(proof, false) {
 		s.saveFindings()
 	}
 	return count > protocol.ComputeFaultLimit(latest.GetMemberCount())

@@ -3,16 +3,17 @@ import { createReadStream } from 'node:fs';
 import { buffer } from 'node:stream/consumers';
 import { parseArgs } from 'node:util';
 import {
-  computeFileDigest, type HistoryOptions, loadCheckpoint, matchFileDigest, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE, MAX_FILE_SIZE,
-  type TrustStore, type Verdict, verifyBundle, verifyFiles, verifyGenesis, verifyHandoverFile,
+  computeFileDigest, type Expectation, type HistoryOptions, loadCheckpoint, matchExpectation, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE, MAX_FILE_SIZE,
+  OUTCOME_TYPES, type TrustStore, type Verdict, verifyBundle, verifyFiles, verifyGenesis, verifyHandoverFile,
 } from '../src/index.js';
 
-const USAGE = `Usage: laketon-verifier [--genesis FILE] [--checkpoint-file FILE] [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [DOCUMENT]...
+const USAGE = `Usage: laketon-verifier [--genesis FILE] [--checkpoint-file FILE] [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [--type TYPE [--batch N]] [DOCUMENT]...
 
 Verifies each DOCUMENT against the genesis, the handovers and the audit bundle, or only those if there is no DOCUMENT.
 Documents that cannot belong to one history are refused. With --checkpoint, each must be in the history of that header.
 A trusted --checkpoint-file from laketon checkpoint stands for the genesis and all earlier handovers.
 With --file, each DOCUMENT must hold a receipt or final seal of the SHA-256 of ORIGINAL, or the proof of an entry with that data.
+Anyone can obtain a receipt of any file. To check a seal or an entry, pass --type seal and its --batch, or --type entry_proof.
 The exit status is 0 if all are valid, 1 if one is refused, and 2 after a usage or read error.`;
 
 /** Reads at most one byte beyond maxSize, which suffices for a refusal. */
@@ -35,12 +36,12 @@ function parseCheckpoint(text: string): Uint8Array {
 }
 
 /** Prints the verdict on each document in the files at paths, and returns whether all are valid. */
-async function printFileVerdicts(store: TrustStore, paths: readonly string[], options: HistoryOptions, fileDigest: Uint8Array | undefined): Promise<boolean> {
+async function printFileVerdicts(store: TrustStore, paths: readonly string[], options: HistoryOptions, expectation: Expectation): Promise<boolean> {
   const files: Uint8Array[] = [];
   for (const path of paths) files.push(await readContent(path, MAX_FILE_SIZE));
   return verifyFiles(store, files, options).flatMap((entries, fileIndex) => {
     const verdicts = entries.map(({ verdict }) => verdict);
-    return (fileDigest ? matchFileDigest(verdicts, fileDigest) : verdicts).map((verdict, index) => {
+    return matchExpectation(verdicts, expectation).map((verdict, index) => {
       const number = entries[index]?.number;
       return printVerdict(`${paths[fileIndex]}${number === undefined ? '' : `, document ${number}`}`, verdict);
     });
@@ -66,7 +67,7 @@ async function runCommand(): Promise<boolean> {
   const { values, positionals, tokens } = parseArgs({
     allowPositionals: true,
     tokens: true,
-    options: { genesis: text, 'checkpoint-file': text, handovers: { ...text, multiple: true }, checkpoint: text, bundle: text, file: text, help: { type: 'boolean' } },
+    options: { genesis: text, 'checkpoint-file': text, handovers: { ...text, multiple: true }, checkpoint: text, bundle: text, file: text, type: text, batch: text, help: { type: 'boolean' } },
   });
   if (values.help) {
     console.log(USAGE);
@@ -77,7 +78,12 @@ async function runCommand(): Promise<boolean> {
       throw new Error(`--${token.name} has several values, expected one: run the command once for each`);
     }
   }
-  if (values.file !== undefined && positionals.length === 0) throw new Error('--file requires a DOCUMENT');
+  for (const name of ['file', 'type'] as const) {
+    if (values[name] !== undefined && positionals.length === 0) throw new Error(`--${name} requires a DOCUMENT`);
+  }
+  if ((values.type ?? values.batch) !== undefined && !OUTCOME_TYPES.includes(values.type ?? '')) throw new Error(`--type: expected ${OUTCOME_TYPES.join(' or ')}`);
+  if (values.batch !== undefined && !/^[1-9]\d*$/.test(values.batch)) throw new Error('--batch: expected a number of at least 1');
+  const batch = values.batch === undefined ? undefined : BigInt(values.batch);
   if (values.checkpoint !== undefined && values.bundle === undefined && positionals.length === 0) throw new Error('--checkpoint requires --bundle or a DOCUMENT');
   const checkpoint = values.checkpoint === undefined ? undefined : parseCheckpoint(values.checkpoint.trim());
   const fileDigest = values.file === undefined ? undefined : await computeFileDigest(createReadStream(values.file));
@@ -89,7 +95,7 @@ async function runCommand(): Promise<boolean> {
   if (trust.isValid && values.bundle !== undefined) {
     trust = printVerdict(values.bundle, verifyBundle(trust.store, await readContent(values.bundle, MAX_BUNDLE_SIZE), checkpoint));
   }
-  return trust.isValid && printFileVerdicts(trust.store, positionals, { checkpoint, bundle: trust.type === 'bundle' ? trust : undefined }, fileDigest);
+  return trust.isValid && printFileVerdicts(trust.store, positionals, { checkpoint, bundle: trust.type === 'bundle' ? trust : undefined }, { fileDigest, type: values.type, batch });
 }
 
 process.exitCode = await runCommand().then((isValid) => (isValid ? 0 : 1), (error: Error) => {

@@ -197,10 +197,31 @@ function createHistoryCheck(store: TrustStore, verdicts: readonly Verdict[], { c
   return { checkVerdict, contradictsHandover: links?.contradictsHandover };
 }
 
-/** Returns verdicts, those on the documents of one file, with a note on each that stamps or seals fileDigest. If none does, all are refused. */
-export function matchFileDigest(verdicts: readonly Verdict[], fileDigest: Uint8Array): Verdict[] {
-  const matched = verdicts.map((verdict) => verdict.isValid ? computeVerdict(() => requireFileDigest(verdict, fileDigest)) : verdict);
+/** The documents that prove the outcome of a batch. A receipt proves none, because anyone can stamp any file. */
+export const OUTCOME_TYPES: readonly string[] = ['seal', 'entry_proof'];
+
+/** Describes a document that a file must hold. */
+export interface Expectation extends VerifyOptions {
+  /** One of OUTCOME_TYPES. */
+  readonly type?: string | undefined;
+  readonly batch?: bigint | undefined;
+}
+
+/** Returns verdicts, those on the documents of one file, with a note on each that stamps or seals fileDigest. If none is the expected document, all are refused. */
+export function matchExpectation(verdicts: readonly Verdict[], { fileDigest, type, batch }: Expectation): Verdict[] {
+  // Another document does not make up for a void seal, or for the proof of other data.
+  const expectedType = type ?? verdicts.flatMap((verdict) => verdict.isValid ? [verdict.type] : []).find((actual) => OUTCOME_TYPES.includes(actual));
+  const matched = verdicts.map((verdict) => verdict.isValid ? computeVerdict(() => {
+    requireCondition(verdict.type === (expectedType ?? verdict.type), `type=${verdict.type}, expected ${expectedType}`);
+    requireCondition(verdict.batch === (batch ?? verdict.batch), `batch=${verdict.batch}, expected ${batch}`);
+    return fileDigest ? requireFileDigest(verdict, fileDigest) : verdict;
+  }) : verdict);
   return matched.some(({ isValid }) => isValid) ? verdicts.map((verdict, index) => matched[index]?.isValid ? matched[index] : verdict) : matched;
+}
+
+/** Is matchExpectation for a document of any type about the file with fileDigest. */
+export function matchFileDigest(verdicts: readonly Verdict[], fileDigest: Uint8Array): Verdict[] {
+  return matchExpectation(verdicts, { fileDigest });
 }
 
 /** Computes VerifyOptions.fileDigest from the chunks of a file of any size. */

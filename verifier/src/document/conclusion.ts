@@ -8,6 +8,8 @@ export interface Conclusion {
   readonly summary: string;
   /** The digests that the document stamps or seals. */
   readonly digests?: readonly Uint8Array[];
+  /** The batch whose outcome a seal or an entry proof shows. */
+  readonly batch?: bigint;
   /** The certified headers inside the document. */
   readonly headers?: readonly Header[];
   /** The evidence inside the document. */

@@ -11,6 +11,7 @@ export function verifyEntryProofDocument(fields: Fields, store: TrustStore): Con
   return {
     summary: `Entry ${JSON.stringify(key)} of member ${member}, with sequence ${sequence}, is final at index ${index} of batch ${batch}, certified at ${formatTime(time)}.`,
     digests: [sha256(data)],
+    batch,
     headers: [certificate.header],
   };
 }

@@ -13,6 +13,7 @@ export function verifySealDocument(fields: Fields, store: TrustStore): Conclusio
   return {
     summary: `Batch ${batch} is ${outcome}. Batch ${header.batch} recorded this at ${describeTime(certificate)}, which makes it final.`,
     digests: digest ? [digest] : [],
+    batch,
     headers: [header],
   };
 }

@@ -1,0 +1,70 @@
+package observer_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/lab/samples"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/observer"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+func exportBundle(t *testing.T, source audit.Source, request document.ExportRequest) observer.BundleReader {
+	export, err := audit.PrepareExport(t.Context(), source, request)
+	require.NoError(t, err)
+	var bundle bytes.Buffer
+	require.NoError(t, export.WriteBundle(&bundle))
+	return func(_ context.Context, consume func(io.Reader) error) error {
+		return consume(bytes.NewReader(bundle.Bytes()))
+	}
+}
+
+func TestBundleImportKeepsEveryAuthenticCertificate(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	chain, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	chain = append(chain, next.BuildChain(4, nil)...)
+	source := audit.Source{History: startSource(t, network, chain).Archive, Handovers: network.Trust.ListHandovers()}
+	for name, test := range map[string]struct {
+		lastBatch, checkpointBatch uint64
+		hasLaterBackup             bool
+		expected                   observer.ImportResult
+		expectedErr                error
+	}{
+		"up to the checkpoint":      {10, 18, false, observer.ImportResult{LatestBatch: 18}, nil},
+		"after the checkpoint":      {10, 12, false, observer.ImportResult{LatestBatch: 18}, nil},
+		"across a handover":         {epochLength - 4, epochLength - 2, false, observer.ImportResult{LatestBatch: epochLength + 4}, nil},
+		"signed by retired keys":    {10, 12, true, observer.ImportResult{LatestBatch: 12}, nil},
+		"with a distant checkpoint": {10, 60, false, observer.ImportResult{LatestBatch: 60, MissingBatchCount: 10}, observer.ErrIncomplete},
+	} {
+		bundle := exportBundle(t, source, document.ExportRequest{ToBatch: test.lastBatch, CheckpointBatch: test.checkpointBatch})
+		configuration := newConfig(t, apitest.BuildGenesis(network))
+		if test.hasLaterBackup {
+			configuration.SetNumberDirectory = writeSetNumber(t, network, 1)
+		}
+		result, err := observer.ImportBundle(t.Context(), configuration, bundle, chain[test.checkpointBatch-1].Header.ComputeHash())
+		require.Equal(t, test.expected, result, name)
+		require.ErrorIs(t, err, test.expectedErr, name)
+	}
+}
+
+func TestBundleImportKeepsProofOfConvictionBeforeBackup(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	proofs := []*protocol.Evidence{samples.BuildEquivocation(network, 3), samples.BuildEquivocation(network, 2)}
+	chain, _ := network.HandOver(testnet.Edit{Rotating: allMembers}, func(header *protocol.Header) { header.Convicted.Add(3) })
+	bundle := exportBundle(t, audit.Source{History: startSource(t, network, chain[:4]).Archive, Evidence: proofs}, document.ExportRequest{})
+	configuration := newConfig(t, apitest.BuildGenesis(network))
+	configuration.SetNumberDirectory = writeSetNumber(t, network, 1)
+	result, err := observer.ImportBundle(t.Context(), configuration, bundle, chain[3].Header.ComputeHash())
+	require.NoError(t, err)
+	require.Equal(t, observer.ImportResult{LatestBatch: 4, ProofCount: 1}, result)
+}
