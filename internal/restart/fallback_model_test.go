@@ -20,9 +20,9 @@ const (
 
 // findEarlyDeadline returns the deadline of the fallback for the given ticks of the honest peers' replies, and whether it precedes the full wait.
 func findEarlyDeadline(template *Fence, liarCount int, replyTicks []int, mutation string) (deadline time.Duration, isEarly bool) {
-	fence, fallback := NewFence(template.state, template.log), new(Fallback)
+	fence, fallback := NewFence(template.state, template.log, 0), new(Fallback)
 	for index := range liarCount + countFlag(mutation == "one_match_fewer") {
-		fence.AddReply(protocol.MemberID(1+len(replyTicks)+index), Reply{Round: 1, IsMatch: true})
+		fence.AddReply(protocol.MemberID((1+len(replyTicks)+index)%template.state.Verifier.GetMemberCount()), Reply{Round: 1, IsMatch: true})
 	}
 	for tick := range modelTickCount {
 		for index, replyTick := range replyTicks {

@@ -9,6 +9,7 @@
 // not rolled back, but not that the keys have signed nowhere else. So the marker holds a log nonce, of which each peer keeps a record.
 // A process with another log signs only after q replies, each of which has ended such a record. Among the n-1 other members, those q and any
 // q-1 that report a match have 2q-n in common, which is more than f. So q-1 matches confirm a log that matches its marker.
+// After a change of members, the same must hold in every member set since the log was last confirmed.
 package restart
 
 import (
@@ -29,6 +30,7 @@ type VoteLog interface {
 	MatchesMarker() bool
 	GetFloor() signer.Position
 	GetMinSetNumber() uint32
+	GetConfirmedSet() protocol.Hash
 	SetConfirmedSet(memberSetHash protocol.Hash)
 }
 
@@ -62,10 +64,13 @@ type storedReply struct {
 type Fence struct {
 	state *safety.State
 	log   VoteLog
+	self  protocol.MemberID
 	// setNumber is the member set of replies.
-	setNumber  uint32
-	replies    map[protocol.MemberID]storedReply
-	matchCount int
+	setNumber uint32
+	replies   map[protocol.MemberID]storedReply
+	// thresholds is nil until the first match. hasMatches is set once all are met.
+	thresholds []matchThreshold
+	hasMatches bool
 	horizon    *signer.Position
 	// confirmingFloor is the latest result of TakeConfirmingFloor, or zero.
 	confirmingFloor signer.Position
@@ -79,9 +84,9 @@ type replyCounts struct {
 	replyCount, pastCount int
 }
 
-// NewFence returns a fence without replies. The caller reports each later change of state's member set through FollowHandover.
-func NewFence(state *safety.State, log VoteLog) *Fence {
-	return &Fence{state: state, log: log, setNumber: state.Verifier.MemberSet.Number, replies: make(map[protocol.MemberID]storedReply)}
+// NewFence returns a fence of member self without replies. The caller reports each later change of state's member set through FollowHandover.
+func NewFence(state *safety.State, log VoteLog, self protocol.MemberID) *Fence {
+	return &Fence{state: state, log: log, self: self, setNumber: state.Verifier.MemberSet.Number, replies: make(map[protocol.MemberID]storedReply)}
 }
 
 // GetSetNumber returns the member set whose replies count.
@@ -95,7 +100,7 @@ func (f *Fence) AddReply(member protocol.MemberID, reply Reply) {
 	}
 	if reply.IsMatch && !stored.IsMatch {
 		stored.IsMatch = true
-		f.matchCount++
+		f.addMatch(member)
 	}
 	// A later round does not replace a claim, or a member that is catching up would never reach one.
 	if !stored.IsPastHorizon || stored.Round > max(f.state.Round, reply.Round) {
@@ -139,19 +144,17 @@ func (f *Fence) CountReplies() (replyCount, pastCount int) {
 // HasWitnesses reports whether a quorum of other members, voting or not, has replied. That gives an intact but unconfirmed log its horizon.
 func (f *Fence) HasWitnesses() bool {
 	replyCount, _ := f.CountReplies()
-	return replyCount >= f.state.Verifier.QuorumSize
+	return replyCount >= f.getWitnessThreshold()
 }
 
 // HasVotingWitnesses reports whether a quorum of other members that are past their horizons has replied. That gives any log its horizon.
 func (f *Fence) HasVotingWitnesses() bool {
 	_, pastCount := f.CountReplies()
-	return pastCount >= f.state.Verifier.QuorumSize
+	return pastCount >= f.getWitnessThreshold()
 }
 
-// HasMatches reports whether the records of q-1 other members equal the log nonce.
-func (f *Fence) HasMatches() bool {
-	return f.matchCount+1 >= f.state.Verifier.QuorumSize && !f.isSetRetired()
-}
+// HasMatches reports whether the records of q-1 other members equal the log nonce, and enough of those remain of each earlier member set.
+func (f *Fence) HasMatches() bool { return f.hasMatches && !f.isSetRetired() }
 
 // TakeHorizon makes the round after the current one the horizon. The caller needs witnesses or a confirmed log.
 func (f *Fence) TakeHorizon() signer.Position {
@@ -223,15 +226,15 @@ func (f *Fence) GetLogState() LogState {
 	}
 }
 
-// TakeConfirmingFloor returns, once, a floor that covers all that an earlier process of member self can have signed. The caller passes it to
-// [signer.Signer.RecordHorizon]. There is none until every batch that self may have to seal is above the horizon: a quorum has then
+// TakeConfirmingFloor returns, once, a floor that covers all that an earlier process can have signed. The caller passes it to
+// [signer.Signer.RecordHorizon]. There is none until every batch that the member may have to seal is above the horizon: a quorum has then
 // durably passed the floor, and no vote or seal below it is needed.
-func (f *Fence) TakeConfirmingFloor(self protocol.MemberID) (floor signer.Position, isDue bool) {
+func (f *Fence) TakeConfirmingFloor() (floor signer.Position, isDue bool) {
 	if f.GetLogState() != LogWitnessed || f.log.IsLost() {
 		return floor, false
 	}
 	openBatchCount := uint64(f.state.GetParameters().SealLag)
-	if isJoiner := self >= f.state.Verifier.MemberSet.NextMemberID; isJoiner {
+	if isJoiner := f.self >= f.state.Verifier.MemberSet.NextMemberID; isJoiner {
 		openBatchCount = 1
 	}
 	oldest := f.state.FindBatch(f.state.Child.Batch - min(f.state.Child.Batch, openBatchCount))

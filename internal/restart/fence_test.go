@@ -24,7 +24,7 @@ func (log *fakeLog) GetMinSetNumber() uint32 { return log.minSetNumber }
 // newGenesisFence returns the fence of member 0 in round 1.
 func newGenesisFence(memberCount int, log *fakeLog) *Fence {
 	network := testnet.New(memberCount, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2})
-	return NewFence(safety.NewState(network.Trust, func(protocol.Hash) *protocol.Verifier { return nil }), log)
+	return NewFence(safety.NewState(network.Trust, func(protocol.Hash) *protocol.Verifier { return nil }), log, 0)
 }
 
 // measureThresholds returns the numbers of matching replies at which a log with a marker has its witnesses, and is confirmed.

@@ -19,7 +19,7 @@ func (f *Fence) FollowHandover(handover *protocol.Header, startUnixMillis int64)
 	marginMillis := 2 * int64(f.state.Trust.GetVerifier(f.setNumber).MemberSet.Parameters.MaxTimeErrorMillis)
 	// Below the minimum set number, retired keys can have signed the handover again with a later time.
 	wasInOffice := handover.TimeUnixMillis > startUnixMillis+marginMillis && f.setNumber >= f.log.GetMinSetNumber()
-	next := NewFence(f.state, f.log)
+	next := NewFence(f.state, f.log, f.self)
 	if wasInOffice {
 		next.isConfirmed = f.isConfirmed && !CoversHandover(f.state, f.log.GetFloor())
 		if f.IsAboveHorizon(signer.Position{SetNumber: f.setNumber, Round: handover.Round}) {

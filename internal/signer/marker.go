@@ -102,6 +102,9 @@ func (s *Signer) loadMarker() error {
 		}
 	} else if content.logNonce >= MinLogNonce {
 		s.logNonce, s.confirmedSet = content.logNonce, content.confirmedSet
+	} else {
+		// The marker is from keygen, from AcceptRisk or from a release without log nonces. None of these leaves a vote from an unconfirmed log.
+		s.confirmedSet = s.log.getLastRecord().Statement.MemberSetHash
 	}
 	return s.updateMarker()
 }

@@ -76,6 +76,7 @@ func TestFirstStartUpgradesReleasedLog(t *testing.T) {
 	require.Equal(t, []byte{2, 2, 2, 2}, m.listVersions())
 	require.True(t, upgraded.MatchesMarker())
 	require.Equal(t, upgraded.GetLogNonce(), m.startSigner(t).GetLogNonce())
+	require.Equal(t, expected[len(expected)-1].Statement.MemberSetHash, m.startSigner(t).GetConfirmedSet())
 
 	require.NoError(t, AcceptRisk([2]File{m.files[0], m.files[1]}, Options{Marker: &m.marker}))
 	recoveredNonce := m.startSigner(t).GetLogNonce()

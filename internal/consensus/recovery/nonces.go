@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"math"
 	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
@@ -39,13 +40,8 @@ func (r *Recovery) getLogNonce() uint64 {
 	return r.log.GetLogNonce()
 }
 
-func (r *Recovery) getConfirmedIDLimit() protocol.MemberID {
-	verifier, err := r.member.Trust.FindVerifier(r.log.GetConfirmedSet())
-	if err != nil {
-		return 0
-	}
-	return verifier.MemberSet.NextMemberID
-}
+// getConfirmedIDLimit makes every joiner's initial record match. The fence counts such a match only for the member sets with that joiner.
+func (r *Recovery) getConfirmedIDLimit() protocol.MemberID { return math.MaxUint32 }
 
 // mayAnnounce excludes the machine that lacks the current keys, of two that run side by side during a rotation.
 func (r *Recovery) mayAnnounce() bool {

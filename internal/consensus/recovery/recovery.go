@@ -29,7 +29,6 @@ const (
 type VoteLog interface {
 	restart.VoteLog
 	GetLogNonce() uint64
-	GetConfirmedSet() protocol.Hash
 	Contains(position signer.Position, statement protocol.Statement) bool
 }
 
@@ -106,7 +105,7 @@ func (r *Recovery) StartRecovery() {
 	}
 	r.progress = progress{
 		startedAt: m.Now.Monotonic, nextAskAt: m.Now.Monotonic + r.getAskInterval(),
-		fence: restart.NewFence(m.State, r.log), refusers: make(map[*local.Peer]bool), verifying: make(map[*local.Peer]bool),
+		fence: restart.NewFence(m.State, r.log, m.Self.ID), refusers: make(map[*local.Peer]bool), verifying: make(map[*local.Peer]bool),
 	}
 	r.askPeers(len(m.Members))
 }
@@ -287,7 +286,7 @@ func (r *Recovery) FollowHandover(handover *protocol.Header) {
 // confirmLog lets a restart on the same boot do with one reply fewer.
 func (r *Recovery) confirmLog() {
 	if m := r.member; !r.hasLease && m.HaltReason == "" {
-		floor, isDue := r.fence.TakeConfirmingFloor(m.Self.ID)
+		floor, isDue := r.fence.TakeConfirmingFloor()
 		if isDue {
 			m.Actions.Horizon = new(floor)
 		}

@@ -31,6 +31,7 @@ const (
 	availabilityPath = "internal/protocol/availability.go"
 	recoveryPath     = "internal/consensus/recovery/recovery.go"
 	fencePath        = "internal/restart/fence.go"
+	thresholdsPath   = "internal/restart/thresholds.go"
 	recordsPath      = "internal/restart/records.go"
 	registrarPath    = "internal/restart/registrar.go"
 	votesPath        = "internal/consensus/safety/votes.go"
@@ -120,7 +121,7 @@ var mutations = []mutation{
 
 	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{fencePath, "\thorizon.Round++\n", ""}),
 	newDirectedMutation("horizon_quorum", "TestLostLogSignsOnlyAboveEarlierRounds",
-		substitution{fencePath, "pastCount >= f.state.Verifier.QuorumSize", "pastCount >= 1"}, disableCondition(fencePath, "len(f.replies)+1 < f.state.Verifier.QuorumSize")),
+		substitution{fencePath, "pastCount >= f.getWitnessThreshold()", "pastCount >= 1"}, disableCondition(fencePath, "len(f.replies)+1 < f.state.Verifier.QuorumSize")),
 	newDirectedMutation("rollback_witnesses", "TestRestoredMemberWaitsForWitnessOfLostBatches", substitution{recoveryPath, " && !r.IsAwaitingWitnesses()", ""}),
 	newMutation("horizon_catch_up", "", "disk_replacement,selective_loss",
 		substitution{fencePath, "stored.lowestRound <= f.state.Round", "true"}, substitution{fencePath, " && stored.Round <= f.state.Round", ""}),
@@ -134,7 +135,7 @@ var mutations = []mutation{
 	newMutation("commit_excludes_abstention", "", "none", disableCondition(statementPath, "isCommitAndAbstention && s.MemberSetHash == other.MemberSetHash"),
 		substitution{"internal/consensus/pacemaker/pacemaker.go", "if observed.MustAbstain ||", "if observed.HasProposal || observed.MustAbstain ||"}),
 	newDirectedMutation("lost_log_abstains_last", "TestLostLogOnlyCompletesAbstentionCertificate", substitution{fencePath, "return abstentionCount >=", "return abstentionCount+1 >="}),
-	newDirectedMutation("nonce_matches", "TestStaleMachineWaitsForWitness", substitution{fencePath, "f.matchCount+1 >=", "f.matchCount+2 >="}),
+	newDirectedMutation("nonce_matches", "TestStaleMachineWaitsForWitness", substitution{thresholdsPath, "threshold.missingCount <= 0", "threshold.missingCount <= 1"}),
 	newDirectedMutation("request_ends_record", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "next = signer.RecordUnknown", "next = record"}),
 	newDirectedMutation("record_sync", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "store.Sync()", "error(nil)"}),
 	newDirectedMutation("lost_record_is_unknown", "TestStaleMachineWaitsForWitness",

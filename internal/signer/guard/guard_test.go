@@ -40,7 +40,12 @@ func startFixture(t *testing.T) *fixture {
 }
 
 func startFixtureWithParameters(t *testing.T, parameters protocol.Parameters) *fixture {
-	f := &fixture{t: t, network: testnet.New(4, 1, parameters)}
+	return startFixtureInNetwork(t, testnet.New(4, 1, parameters))
+}
+
+// startFixtureInNetwork returns the guard of network.Keys[0].
+func startFixtureInNetwork(t *testing.T, network *testnet.Network) *fixture {
+	f := &fixture{t: t, network: network}
 	f.peerRecords = make(map[protocol.MemberID]uint64)
 	f.instant.UnixNanos = time.UnixMilli(testnet.StartTimeUnixMillis).Add(time.Hour).UnixNano()
 	for index := range f.files {

@@ -86,7 +86,7 @@ func (g *Guard) RecordPresentations(presentations []restart.Presentation) ([]res
 
 func (g *Guard) resetFence() {
 	if g.log != nil {
-		g.restart.fence = restart.NewFence(g.state, g.log)
+		g.restart.fence = restart.NewFence(g.state, g.log, g.self)
 		g.restart.fence.UpdateConfirmation()
 	}
 }
@@ -100,7 +100,7 @@ func (g *Guard) advanceFence() {
 	if number := fence.GetSetNumber(); number < g.state.Verifier.MemberSet.Number {
 		fence.FollowHandover(&g.state.Trust.ListHandovers()[number].Certificate.Header, g.now.ConvertToUnixMillis(g.restart.startedAt))
 	}
-	floor, isDue := fence.TakeConfirmingFloor(g.self)
+	floor, isDue := fence.TakeConfirmingFloor()
 	if isDue {
 		_ = g.log.RecordHorizon(floor) // The next statement completes the write or reports its error.
 	}

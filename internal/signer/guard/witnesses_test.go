@@ -262,8 +262,8 @@ func TestJoiningSignerRestartsInBareQuorum(t *testing.T) {
 				addBatch(index)
 			}
 			f.network.Keys = currentKeys
-			require.False(t, f.addReports(1, 2))
-			require.True(t, f.addReports(3))
+			require.False(t, f.addReports(1, 2, 3))
+			require.True(t, f.addReports(0))
 			for ; index < len(certificates)-1; index++ {
 				addBatch(index)
 			}

@@ -1,0 +1,32 @@
+# A member change confirms a member's former machine
+
+Found by a model testing removals on real processes. A model of the rules then found two more cases.
+
+**How it showed.** A member moved from machine A to B, two of six members left, and A started again. A was confirmed and voted in B's rounds.
+With one liar, `laketon verify` accepted two certificates for one batch. Without a liar, the honest member was accused.
+
+**Cause.** B's witnesses and A's matches overlap only if both are counted in one member set. `Fence.HasMatches` counted only the current set.
+
+| Case | What confirmed A |
+| --- | --- |
+| A removal | B's witnesses had left, and the smaller quorum needed only the liars and the members that B never reached. |
+| A replacement | The joiner had A's nonce from before the move, and B never had to ask it. |
+| A joiner with two machines | It is not a member of the outgoing set, so `q` witnesses left one member more unreached than a member's would. |
+
+**Fix.** Matches are counted in every set since the log's last confirmation or floor, and a joiner needs `q + 1` witnesses (`internal/restart/thresholds.go`).
+Each set must tolerate the documented `2q - n - 1` liars and old disks of the current one. A marker without a log nonce takes the set of the log's last record.
+A joiner's initial records now match any request, because they count only for the sets with that joiner.
+
+**Test.** `guard.FormerMachineIsNotConfirmedAfterMemberChange`. Six of its seven cases failed before; the seventh is the control.
+
+**Cost.** A member that was down at a replacement, at a removal of two, or at an admission that raises `2q - n` cannot complete a bare quorum.
+One that was down at any other admission now can. A joiner to four members needs all four as witnesses, or else asks the new set.
+
+**Rejected.** The model finds a fork under each of these.
+
+| Rule | Fork |
+| --- | --- |
+| `n_S - q_S + f_S` matches | An admission that raises `f`, and the joiner with two machines. |
+| A joiner copies its peers' records | It copies A's nonce before B runs. |
+| The last record's set for every marker | A stale log votes with witnesses, and restarts before its floor. |
+| Tolerate only `f` liars and old disks if `2q - n` has grown | It would end the stall after an admission from 4 to 5, but a liar, an old disk and the joiner then confirm A. |
