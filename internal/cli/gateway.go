@@ -35,7 +35,7 @@ It needs the firm's node and a network with max_batch_mib above 0, and stops on 
 		Args:    cobra.NoArgs,
 	}
 	configFile := command.Flags().String("config", "", "the gateway's configuration `file`")
-	discardsPending := command.Flags().Bool("discard-pending", false, "if peers have pruned the batches after data_dir's last one, print the pending keys and drop their entries")
+	discardsPending := command.Flags().Bool("discard-pending", false, "drop the pending entries that follow lost ones, or whose outcome peers have pruned, and print their keys")
 	skipsPrunedBatches := command.Flags().Bool("skip-pruned-batches", false, "skip the batches that a third of the members have pruned, although others have not answered")
 	RequireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -29,7 +29,6 @@ func TestAPIRefusesInvalidRequestsAndQueuesNothing(t *testing.T) {
 			`{"entries": [` + valid + `, {"key": "é", "data": ""}]}`:                           document.ProblemInvalidParameter,
 			`{"entries": [` + valid + `, {"key": "b", "data": "0"}]}`:                          document.ProblemInvalidParameter,
 			`{"entries": [` + valid + `, {"key": "a", "data": ""}]}`:                           document.ProblemKeyConflict,
-			`{"entries": [` + valid + `], "first_attempt_batch": 0}`:                           document.ProblemKeyExpired,
 			`{"entries": [` + strings.Repeat(valid+",", document.MaxEntryCount) + valid + `]}`: document.ProblemRequestTooLarge,
 			`{"entries": [{"key": "a", "data": "` + strings.Repeat("00", 16385) + `"}]}`:       document.ProblemRequestTooLarge,
 			`{"entries": [{"key": "a", "data": "` + strings.Repeat("00", 1000) + `"}]}`:        document.ProblemOverloaded,

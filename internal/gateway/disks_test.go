@@ -148,6 +148,8 @@ func TestOldDiskBeyondRetentionRequiresDiscardPending(t *testing.T) {
 		f.config.DiscardPending = nil
 		c.startAndWait(f)
 		c.waitUntil("the skipped keys are older than the retention", func() bool { return f.getStatus().AppliedBatch >= f.getStatus().KeyFloorBatch+12 })
+		require.Equal(c, document.ProblemKeyExpired, f.postNewEntries(1, 10), "a retry can come at any time")
+		f.firstAttemptBatch = new(f.getStatus().AppliedBatch)
 		require.Empty(c, f.postNewEntries(1, 10))
 		var actual []document.StreamEntry
 		for _, batch := range f.readStream("", c.chain.latest.GetValue()+3) {

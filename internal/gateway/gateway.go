@@ -70,7 +70,7 @@ type Config struct {
 	RetainedBatchCount uint64
 	// ReplayBatchCount is the minimum number of batches that an empty DataDirectory replays. 0 selects [reader.DefaultReplayBatchCount].
 	ReplayBatchCount uint64
-	// DiscardPending receives each pending key whose outcome peers have pruned. If it is nil, Run fails instead.
+	// DiscardPending receives each pending key whose outcome peers have pruned, or that follows a lost entry. If it is nil, Run fails instead.
 	DiscardPending func(key string)
 	// SkipsPrunedBatches lets the stream skip batches that more than f members have pruned, although others have not answered.
 	SkipsPrunedBatches bool
@@ -220,10 +220,10 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 func (gateway *gateway) openStores() (err error) {
 	config, testing := &gateway.config, &gateway.config.Testing
 	if gateway.Queue, err = queue.Open(queue.Options{
-		Directory: config.DataDirectory, Member: gateway.Member, RetryBatchCount: cmp.Or(config.RetainedBatchCount, DefaultRetainedBatchCount),
+		Directory: config.DataDirectory, Member: gateway.Member, ReportFailure: func(err error) { gateway.ReportFailure(core.OperationDisk, err) },
 		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
 	}); err != nil {
-		return fmt.Errorf("open the queue: %w; if it is damaged, move data_dir away and post again what the stream has not shown", err)
+		return fmt.Errorf("open the queue: %w", err)
 	}
 	gateway.closers = append(gateway.closers, gateway.Queue.Close)
 	options := store.Options{
@@ -262,7 +262,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	}
 	storer.RegisterHandlers(services, fetcher)
 	services.RegisterGauges()
-	gateway.server.SetStartError(nil)
+	gateway.server.SetStartError(errors.New("reading the final keys from the stored batches"))
 
 	services.Goroutines.Go(func() { services.Peers.ServePeers(ctx, config.PeerListener) })
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
@@ -277,6 +277,10 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 		services.Goroutines.Go(func() { runRole(ctx, services) })
 	}
 	services.Goroutines.Go(func() { streamReader.RepairBatches(ctx) })
+	if err := streamReader.ReplayKeys(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	gateway.server.SetStartError(nil)
 	return streamReader.ReadBatches(ctx)
 }
 

@@ -66,7 +66,7 @@ func TestDamagedBatchesAreRepairedFromPeers(t *testing.T) {
 		c.postForPeriods(24)
 		f.stopGateway()
 		for _, name := range []string{"batches", "shards"} {
-			paths, err := filepath.Glob(filepath.Join(f.config.DataDirectory, name, "*"))
+			paths, err := filepath.Glob(filepath.Join(f.config.DataDirectory, name, "*.segment"))
 			require.NoError(c, err)
 			require.Greater(c, len(paths), 2)
 			for index, path := range paths {

@@ -91,7 +91,7 @@ func (services *Services) GetState() string {
 // HasPassedFence reports whether the gateway may take and send entries.
 func (services *Services) HasPassedFence() bool {
 	fenceBatch := services.FenceBatch.Load()
-	return fenceBatch > 0 && services.Batches.GetAppliedBatch() >= fenceBatch
+	return fenceBatch > 0 && services.Batches.GetAppliedBatch() >= fenceBatch && !services.Queue.HasMissingEntries()
 }
 
 // WaitForState returns the synced state that the descriptor of batch must hold.

@@ -6,6 +6,7 @@ import (
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/segmentlog"
 )
 
 // fingerprint is a truncated SHA-256. Only the firm itself chooses the inputs, so only it could arrange a collision.
@@ -34,13 +35,14 @@ type keyRecord struct {
 	keys           []deliveredKey
 }
 
-// serialRange holds the serial numbers from start to end-1.
-type serialRange struct{ start, end uint64 }
-
 func (record *keyRecord) addEntry(delivered entry.Entry, index int) {
 	record.lastTag = delivered.GetTag()
 	position := Position{Batch: record.batch, Index: uint32(index)}
 	record.keys = append(record.keys, deliveredKey{computeFingerprint(delivered.GetKey()), computeFingerprint(delivered.GetData()), position})
+}
+
+func (record *keyRecord) encodeRecord() segmentlog.Record {
+	return segmentlog.Record{Number: record.batch, Payload: codec.Encode(record)}
 }
 
 // Transcode implements [codec.Value]. The log's checksum protects the counts.
@@ -80,10 +82,11 @@ type keyIndex struct {
 	floorBatch uint64
 }
 
-// addRecord appends the keys of record. If that starts after a gap, it replaces all earlier keys.
+// addRecord appends the keys of record. If that starts after a gap, it replaces all earlier keys, and the keys are complete only from its batch.
 func (index *keyIndex) addRecord(record *keyRecord) {
 	if record.firstSequence != index.cursor {
 		index.keys, index.sequences, index.cursor = nil, map[fingerprint]uint64{}, record.firstSequence
+		index.floorBatch = max(index.floorBatch, record.batch)
 	}
 	index.floorBatch, index.lastTag = max(index.floorBatch, record.floorBatch), record.lastTag
 	for _, delivered := range record.keys {
@@ -94,6 +97,9 @@ func (index *keyIndex) addRecord(record *keyRecord) {
 		index.cursor++
 	}
 }
+
+// isComplete reports whether the index has every key that the stream has delivered for the member.
+func (index *keyIndex) isComplete() bool { return uint64(len(index.keys)) == index.cursor }
 
 func (index *keyIndex) evictOldestKey() {
 	oldest := index.keys[0]

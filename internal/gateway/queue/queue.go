@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sort"
 	"sync"
 
 	"laketon.example/laketon/internal/gateway/entry"
@@ -22,21 +21,24 @@ import (
 
 const (
 	defaultMaxPendingSize = 256 << 20
-	defaultMaxKeyCount    = 1 << 22
-	defaultSegmentSize    = 16 << 20
+	// defaultMaxPendingCount bounds the memory of small entries, each of which takes about 350 bytes beyond its size.
+	defaultMaxPendingCount = 1 << 20
+	defaultMaxKeyCount     = 1 << 22
+	defaultSegmentSize     = 16 << 20
 )
 
 // Options configures a [Queue]. A limit of 0 selects its default.
 type Options struct {
 	Directory string
 	Member    protocol.MemberID
-	// RetryBatchCount is the age up to which a retry without a first attempt batch must not repeat an entry whose key SkipToCursor has skipped.
-	RetryBatchCount uint64
 	// MaxPendingSize limits the encoded size of the pending entries, in bytes.
-	MaxPendingSize int
-	MaxKeyCount    int
-	SegmentSize    int64
-	FaultHook      diskfault.Hook
+	MaxPendingSize  int
+	MaxPendingCount int
+	MaxKeyCount     int
+	SegmentSize     int64
+	FaultHook       diskfault.Hook
+	// ReportFailure, unless it is nil, receives the loss of a file, and failures to write one again.
+	ReportFailure func(error)
 }
 
 // Position locates an entry in the stream. Batch is 0 while the entry is pending.
@@ -54,6 +56,8 @@ type Snapshot struct {
 	// PendingSize is in bytes.
 	PendingSize   int
 	KeyFloorBatch uint64
+	// CheckedCursor is at least Cursor. No pending entry has a lower sequence, even if the keys from Cursor on are lost.
+	CheckedCursor uint64
 }
 
 // pendingEntry has the serial number of an entry, which counts the entries written to the pending log.
@@ -62,11 +66,22 @@ type pendingEntry struct {
 	serial uint64
 }
 
-// Queue is safe for concurrent use, except that one goroutine calls ApplyBatch and SkipToCursor.
+// Queue is safe for concurrent use, except that one goroutine calls ApplyBatch and SkipToCursor. Its locks are taken in the order of its fields.
 type Queue struct {
 	options            Options
 	pendingLog, keyLog *segmentlog.Log
 	additions          chan *addition
+
+	// writeMutex is held for each write of pendingLog or the bounds.
+	writeMutex sync.Mutex
+	// syncedBounds is nil until this process has synced pendingLog and the bounds.
+	syncedBounds    *serialBounds
+	hasLostPending  bool
+	firstCopySerial uint64
+
+	// keyMutex is held for each write of keyLog, and while serial numbers change.
+	keyMutex    sync.Mutex
+	hasLostKeys bool
 
 	mutex sync.Mutex
 	// pending is never modified in place, so that snapshots can share it.
@@ -74,15 +89,19 @@ type Queue struct {
 	pendingByKey map[string]pendingEntry
 	pendingSize  int
 	nextSerial   uint64
-	delivered    keyIndex
-	appliedBatch uint64
+	// lastTag and checkedCursor are those of the next serialBounds.
+	lastTag, checkedCursor uint64
+	missing                missingEntries
+	delivered              keyIndex
+	appliedBatch           uint64
 	// refusal, unless it is nil, is the answer to a new key.
 	refusal error
 }
 
-// Open loads or creates the queue in options.Directory.
+// Open loads or creates the queue in options.Directory. It changes no record, so the start after a passing read error finds all of them.
 func Open(options Options) (queue *Queue, err error) {
-	options.MaxPendingSize = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)
+	options.MaxPendingSize, options.MaxPendingCount = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize), cmp.Or(options.MaxPendingCount, defaultMaxPendingCount)
+	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	queue = &Queue{
 		options: options, additions: make(chan *addition, maxAdditionCount), pendingByKey: map[string]pendingEntry{},
 		delivered: keyIndex{maxCount: cmp.Or(options.MaxKeyCount, defaultMaxKeyCount), sequences: map[fingerprint]uint64{}, floorBatch: 1},
@@ -91,7 +110,7 @@ func Open(options Options) (queue *Queue, err error) {
 	if queue.keyLog, err = queue.openLog("keys", func(stored segmentlog.Record) error { return queue.replayKeys(stored, &last) }); err != nil {
 		return nil, err
 	}
-	if queue.pendingLog, err = queue.openLog("pending", func(stored segmentlog.Record) error { return queue.replayPending(stored, last.removedSerials) }); err != nil {
+	if err := queue.loadPending(&last); err != nil {
 		return nil, errors.Join(err, queue.keyLog.Close())
 	}
 	return queue, nil
@@ -99,7 +118,7 @@ func Open(options Options) (queue *Queue, err error) {
 
 func (queue *Queue) openLog(name string, replayRecord func(segmentlog.Record) error) (*segmentlog.Log, error) {
 	log, err := segmentlog.Open(segmentlog.Options{
-		Directory: filepath.Join(queue.options.Directory, name), SegmentSize: cmp.Or(queue.options.SegmentSize, defaultSegmentSize), FaultHook: queue.options.FaultHook,
+		Directory: filepath.Join(queue.options.Directory, name), SegmentSize: queue.options.SegmentSize, FaultHook: queue.options.FaultHook,
 	})
 	if err != nil {
 		return nil, err
@@ -115,29 +134,12 @@ func (queue *Queue) replayKeys(stored segmentlog.Record, record *keyRecord) erro
 		return err
 	}
 	queue.delivered.addRecord(record)
-	queue.nextSerial = record.firstPendingSerial
 	return nil
 }
 
-func (queue *Queue) replayPending(stored segmentlog.Record, removedSerials []serialRange) error {
-	for serial, encoded := stored.Number, stored.Payload; len(encoded) > 0; serial++ {
-		logged, rest, err := entry.CutEntry(encoded)
-		if err != nil {
-			return err
-		}
-		index := sort.Search(len(removedSerials), func(index int) bool { return removedSerials[index].end > serial })
-		isRemoved := serial < queue.nextSerial || index < len(removedSerials) && removedSerials[index].start <= serial
-		if encoded = rest; !isRemoved {
-			queue.addPending(slices.Clone(logged), serial)
-		}
-		queue.nextSerial = max(queue.nextSerial, serial+1)
-	}
-	return nil
-}
-
-// addPending ignores a final key. Another gateway of the member can deliver it while added is being synced.
+// addPending ignores a final key, which another gateway of the member can deliver while added is being synced, and the copy of an interrupted rewritePending.
 func (queue *Queue) addPending(added entry.Entry, serial uint64) {
-	if queue.delivered.findKey(added.GetKey()) != nil {
+	if queue.delivered.findKey(added.GetKey()) != nil || queue.pendingByKey[string(added.GetKey())].Entry != nil {
 		return
 	}
 	queue.pending, queue.pendingByKey[string(added.GetKey())] = append(queue.pending, added), pendingEntry{added, serial}
@@ -168,6 +170,7 @@ func (queue *Queue) GetSnapshot() Snapshot {
 	return Snapshot{
 		AppliedBatch: queue.appliedBatch, Cursor: queue.delivered.cursor, LastTag: queue.delivered.lastTag,
 		Pending: slices.Clip(queue.pending), PendingSize: queue.pendingSize, KeyFloorBatch: queue.delivered.floorBatch,
+		CheckedCursor: max(queue.checkedCursor, queue.delivered.cursor),
 	}
 }
 
@@ -182,9 +185,16 @@ func (queue *Queue) FindKey(key string) (Position, bool) {
 }
 
 // ApplyBatch syncs the keys of the member's entries among deliveries, which are all of batch, and removes those from the queue.
-// It may be repeated. The caller stores the batch afterwards, so the queue is never behind the stored stream.
+// It may be repeated. The caller stores the batch afterwards, so the queue is behind the stored stream only if it has lost keys.
 func (queue *Queue) ApplyBatch(batch uint64, deliveries []entry.Delivery) error {
+	queue.keyMutex.Lock()
+	defer queue.keyMutex.Unlock()
+	if err := queue.repairKeyLog(); err != nil {
+		return err
+	}
+	queue.mutex.Lock()
 	record := queue.newKeyRecord(batch)
+	queue.mutex.Unlock()
 	var delivered []entry.Entry
 	for index, delivery := range deliveries {
 		if delivery.Member != queue.options.Member || delivery.Sequence < record.firstSequence {
@@ -205,59 +215,50 @@ func (queue *Queue) ApplyBatch(batch uint64, deliveries []entry.Delivery) error 
 	defer queue.mutex.Unlock()
 	queue.delivered.addRecord(record)
 	queue.removePending(delivered)
+	for _, final := range delivered {
+		queue.missing.recordDelivery(final.GetTag())
+	}
 	queue.appliedBatch = batch
 	return nil
 }
 
-// SkipToCursor continues after batch, at a cursor above the queue's own. The keys in between are
-// unknown, and may include pending ones, so it discards the pending entries and raises the key floor.
+// SkipToCursor continues after batch, at a cursor above the queue's own, and raises the key floor. The keys in between are
+// unknown. Above CheckedCursor they may include pending ones, so it then discards the pending entries.
 func (queue *Queue) SkipToCursor(batch uint64, cursor entry.Cursor) error {
+	queue.keyMutex.Lock()
+	defer queue.keyMutex.Unlock()
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	record := &keyRecord{batch: batch, firstSequence: cursor.NextSequence, lastTag: cursor.LastTag, floorBatch: batch + 1, firstPendingSerial: queue.nextSerial}
+	record, discarded := queue.newKeyRecord(batch), []entry.Entry(nil)
+	record.firstSequence, record.lastTag, record.floorBatch = cursor.NextSequence, cursor.LastTag, batch+1
+	if cursor.NextSequence > queue.checkedCursor {
+		discarded = queue.pending
+		record.firstPendingSerial, record.removedSerials = queue.describeSerials(nil)
+	}
 	if err := queue.writeKeyRecord(record); err != nil {
 		return err
 	}
 	queue.delivered.addRecord(record)
-	queue.removePending(queue.pending)
+	queue.removePending(discarded)
+	queue.missing.recordDelivery(cursor.LastTag)
 	return nil
 }
 
+// newKeyRecord returns a record without keys. The caller holds mutex.
 func (queue *Queue) newKeyRecord(batch uint64) *keyRecord {
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	record := &keyRecord{
-		batch: batch, firstSequence: queue.delivered.cursor, lastTag: queue.delivered.lastTag, floorBatch: queue.delivered.floorBatch, firstPendingSerial: queue.nextSerial,
-	}
-	if len(queue.pending) > 0 {
-		record.firstPendingSerial = queue.pendingByKey[string(queue.pending[0].GetKey())].serial
-	}
-	if record.firstPendingSerial+uint64(len(queue.pending)) < queue.nextSerial {
-		record.removedSerials = queue.listRemovedSerials(record.firstPendingSerial)
-	}
+	record := &keyRecord{batch: batch, firstSequence: queue.delivered.cursor, lastTag: queue.delivered.lastTag, floorBatch: queue.delivered.floorBatch}
+	record.firstPendingSerial, record.removedSerials = queue.describeSerials(queue.pending)
 	return record
-}
-
-// listRemovedSerials returns the serial numbers from start on that are not pending.
-func (queue *Queue) listRemovedSerials(start uint64) (removed []serialRange) {
-	for _, pending := range queue.pending {
-		serial := queue.pendingByKey[string(pending.GetKey())].serial
-		if start < serial {
-			removed = append(removed, serialRange{start, serial})
-		}
-		start = serial + 1
-	}
-	return append(removed, serialRange{start, queue.nextSerial})
 }
 
 // writeKeyRecord syncs record, and deletes the segments that it makes obsolete.
 func (queue *Queue) writeKeyRecord(record *keyRecord) error {
-	if err := queue.keyLog.AppendRecords(segmentlog.Record{Number: record.batch, Payload: codec.Encode(record)}); err != nil {
+	if err := queue.keyLog.AppendRecords(record.encodeRecord()); err != nil {
 		return err
 	}
 	// The record is durable, so it must not be written again. The next one repeats a failed deletion.
 	// The batch before the floor may still have remembered keys.
-	_, _ = queue.keyLog.DeleteBefore(record.floorBatch-1), queue.pendingLog.DeleteBefore(record.firstPendingSerial)
+	_ = queue.keyLog.DeleteBefore(record.floorBatch - 1)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/entry"
@@ -15,6 +16,8 @@ import (
 
 // maxAdditionCount bounds the calls of AddEntries that wait for the next sync. Further calls get ErrFull.
 const maxAdditionCount = 4096
+
+const checkInterval = time.Second
 
 // The refusals of [Queue.AddEntries].
 var (
@@ -42,7 +45,7 @@ type commitGroup struct {
 }
 
 // AddEntries queues those of entries whose keys are new, and returns the position of each after the sync. It queues all or none.
-// firstAttemptBatch may be nil; otherwise a new key requires it to be at least the key floor.
+// A new key requires firstAttemptBatch to be at least the key floor. It may be nil only while the queue remembers every final key.
 func (queue *Queue) AddEntries(ctx context.Context, entries []entry.Entry, firstAttemptBatch *uint64) ([]Position, error) {
 	added := &addition{entries: entries, firstAttemptBatch: firstAttemptBatch, positions: make([]Position, len(entries)), done: make(chan struct{})}
 	if !channels.TrySend(queue.additions, added) {
@@ -62,11 +65,18 @@ func (queue *Queue) RefuseNewKeys(reason error) {
 }
 
 // RunWriter serves AddEntries until ctx ends. Calls that arrive during one sync share the next.
+// Without calls, it checks the pending log and updates its bounds once in each checkInterval.
 func (queue *Queue) RunWriter(ctx context.Context) {
-	for {
+	for checks := time.NewTimer(0); ; checks.Reset(checkInterval) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-checks.C:
+			queue.writeMutex.Lock()
+			if !queue.HasMissingEntries() {
+				queue.reportFailure(queue.syncPending(true))
+			}
+			queue.writeMutex.Unlock()
 		case first := <-queue.additions:
 			additions := []*addition{first}
 			for range len(queue.additions) {
@@ -78,6 +88,8 @@ func (queue *Queue) RunWriter(ctx context.Context) {
 }
 
 func (queue *Queue) commitAdditions(additions []*addition) {
+	queue.writeMutex.Lock()
+	defer queue.writeMutex.Unlock()
 	group := &commitGroup{byKey: map[string]entry.Entry{}}
 	for _, added := range additions {
 		before := *group
@@ -99,6 +111,7 @@ func (queue *Queue) commitAdditions(additions []*addition) {
 func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	stagedCount := len(group.entries)
 	for index, posted := range added.entries {
 		key, hasSameData := posted.GetKey(), true
 		if staged, isStaged := group.byKey[string(key)]; isStaged {
@@ -109,10 +122,10 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 			hasSameData, added.positions[index] = delivered.data == computeFingerprint(posted.GetData()), delivered.position
 		} else if queue.refusal != nil {
 			return fmt.Errorf("%w; key=%q is new", queue.refusal, key)
-		} else if batch := added.firstAttemptBatch; batch != nil && *batch < queue.delivered.floorBatch {
+		} else if batch := added.firstAttemptBatch; batch != nil && max(1, *batch) < queue.delivered.floorBatch {
 			return fmt.Errorf("%w: key=%q first_attempt_batch=%d, expected at least key_floor_batch=%d", ErrKeyExpired, key, *batch, queue.delivered.floorBatch)
-		} else if batch == nil && queue.lacksRecentKeys() {
-			return fmt.Errorf("%w: key=%q has no first_attempt_batch, which is required because the data directory lacks the keys before key_floor_batch=%d", ErrKeyExpired, key, queue.delivered.floorBatch)
+		} else if batch == nil && !queue.delivered.isComplete() {
+			return fmt.Errorf("%w: key=%q has no first_attempt_batch, which is required because the gateway does not remember the keys before key_floor_batch=%d", ErrKeyExpired, key, queue.delivered.floorBatch)
 		} else {
 			group.entries, group.byKey[string(key)], group.size = append(group.entries, posted), posted, group.size+len(posted)
 		}
@@ -120,29 +133,44 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 			return fmt.Errorf("%w: key=%q", ErrKeyConflict, key)
 		}
 	}
-	if size := queue.pendingSize + group.size; size > queue.options.MaxPendingSize {
+	if len(group.entries) == stagedCount {
+		return nil // The queue of an earlier release can exceed the limits, and must still answer retries.
+	} else if size := queue.pendingSize + group.size; size > queue.options.MaxPendingSize {
 		return fmt.Errorf("%w: pending entries would take %d bytes, expected at most %d", ErrFull, size, queue.options.MaxPendingSize)
+	} else if count := len(queue.pending) + len(group.entries); count > queue.options.MaxPendingCount {
+		return fmt.Errorf("%w: %d entries would be pending, expected at most %d", ErrFull, count, queue.options.MaxPendingCount)
 	}
 	return nil
 }
 
-// lacksRecentKeys reports whether a queue that had skipped nothing could remember more keys of the last RetryBatchCount batches.
-func (queue *Queue) lacksRecentKeys() bool {
-	index := &queue.delivered
-	return uint64(len(index.keys)) < min(index.cursor, uint64(index.maxCount)) && queue.appliedBatch < index.floorBatch+queue.options.RetryBatchCount-1
+// writeEntries returns nil once entries and all earlier pending ones are synced, and within the synced bounds.
+func (queue *Queue) writeEntries(entries []entry.Entry) (err error) {
+	if queue.HasMissingEntries() {
+		err = ErrMissingEntries
+	} else if len(entries) > 0 {
+		err = queue.appendEntries(entries, func(added entry.Entry, serial uint64) {
+			queue.addPending(added, serial)
+			queue.lastTag = added.GetTag()
+		})
+	}
+	if err == nil {
+		err = queue.syncPending(false)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSynced, err)
+	}
+	return nil
 }
 
-func (queue *Queue) writeEntries(entries []entry.Entry) error {
-	if len(entries) == 0 {
-		return nil
-	}
+// appendEntries syncs entries as one record, and passes each with its serial number to handleEntry, under mutex.
+func (queue *Queue) appendEntries(entries []entry.Entry, handleEntry func(entry.Entry, uint64)) error {
 	if err := queue.pendingLog.AppendRecords(segmentlog.Record{Number: queue.nextSerial, Payload: slices.Concat(entries...)}); err != nil {
-		return fmt.Errorf("%w: %w", ErrNotSynced, err)
+		return err
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for _, added := range entries {
-		queue.addPending(added, queue.nextSerial)
+		handleEntry(added, queue.nextSerial)
 		queue.nextSerial++
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
@@ -25,7 +27,7 @@ type Reader struct {
 	Fetcher *fetch.Fetcher
 	// ReplayBatchCount is the minimum number of batches that an empty store replays.
 	ReplayBatchCount uint64
-	// DiscardPending, unless it is nil, receives each pending key whose outcome peers have pruned, and lets the reader discard it.
+	// DiscardPending, unless it is nil, receives each pending key whose outcome peers have pruned or that follows a lost entry, and lets the reader discard it.
 	DiscardPending func(key string)
 }
 
@@ -37,14 +39,19 @@ type finalBatch struct {
 	finalAt time.Time
 }
 
-// ReadBatches returns nil once ctx ends, or [ErrUndecidedEntries] or [ErrDiverged].
+// ReadBatches follows ReplayKeys. It returns nil once ctx ends, or [ErrUndecidedEntries], [ErrDiverged] or [queue.ErrMissingEntries].
 func (reader *Reader) ReadBatches(ctx context.Context) error {
-	if state := reader.Batches.GetState(); state == nil {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return reader.decideMissingEntries(ctx) })
+	tasks.Go(func() error { return reader.followStream(ctx) })
+	return tasks.Wait()
+}
+
+func (reader *Reader) followStream(ctx context.Context) error {
+	if reader.Batches.GetState() == nil {
 		if err := reader.restoreState(ctx, 0); err != nil {
 			return err
 		}
-	} else if err := reader.alignQueue(ctx, state); err != nil {
-		return err
 	}
 	for ctx.Err() == nil {
 		err := reader.applyBatches(ctx)

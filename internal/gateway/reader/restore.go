@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
@@ -16,9 +15,6 @@ import (
 
 // DefaultReplayBatchCount is how far back an empty disk starts, so that it learns the keys that a client may still repeat.
 const DefaultReplayBatchCount = 1200
-
-// ErrUndecidedEntries reports pending entries that may have become final in batches that the gateway cannot get.
-var ErrUndecidedEntries = errors.New("pending entries may already be final")
 
 // restoreState continues the stream at a sealed state from a peer. Peers have pruned the batches before firstRetained.
 func (reader *Reader) restoreState(ctx context.Context, firstRetained uint64) error {
@@ -85,22 +81,4 @@ func (reader *Reader) fetchSealedState(ctx context.Context, batch *chain.Batch, 
 		return reader.ReadState(streamStart - 1)
 	}
 	return reader.Fetcher.FetchState(ctx, batch, digest)
-}
-
-// alignQueue advances the queue to state. If the member's cursor has not moved, every pending entry is still undelivered, and stays.
-func (reader *Reader) alignQueue(ctx context.Context, state *stream.State) error {
-	snapshot, cursor := reader.Queue.GetSnapshot(), state.Cursors.GetCursor(reader.Member)
-	if cursor.NextSequence <= snapshot.Cursor {
-		return nil
-	}
-	if len(snapshot.Pending) > 0 && reader.DiscardPending == nil {
-		return fmt.Errorf("%w: pending_count=%d, and %d entries of this member became final in unavailable batches up to %d; "+
-			"restore a newer data directory, or start with --discard-pending to print and discard the pending keys",
-			ErrUndecidedEntries, len(snapshot.Pending), cursor.NextSequence-snapshot.Cursor, state.Batch)
-	}
-	for _, pending := range snapshot.Pending {
-		reader.DiscardPending(string(pending.GetKey()))
-	}
-	reader.RetryOperation(ctx, core.OperationDisk, func() error { return reader.Queue.SkipToCursor(state.Batch, cursor) })
-	return nil
 }

@@ -44,7 +44,7 @@ type Options struct {
 
 func (options Options) openLog(name string, segmentSize int64) (*segmentlog.Log, error) {
 	return segmentlog.Open(segmentlog.Options{
-		Directory: filepath.Join(options.Directory, name), SegmentSize: cmp.Or(options.SegmentSize, segmentSize), IsReplaceable: true, FaultHook: options.FaultHook,
+		Directory: filepath.Join(options.Directory, name), SegmentSize: cmp.Or(options.SegmentSize, segmentSize), FaultHook: options.FaultHook,
 	})
 }
 
@@ -100,14 +100,20 @@ func OpenBatches(options Options) (*Batches, error) {
 	batches := &Batches{
 		log: log, retainedBatchCount: options.RetainedBatchCount, repairDirectory: filepath.Join(options.Directory, "repairs"), damaged: make(chan uint64, maxDamagedCount),
 	}
-	if maxNumber := log.GetMaxNumber(); maxNumber > 0 {
-		last, err := batches.readRecord((maxNumber - 1) / 2)
-		if err != nil {
+	// The reader applies the batches after the last intact outcome again.
+	for endBatch := (log.GetMaxNumber() + 1) / 2; endBatch > log.GetFirstNumber()/2; endBatch-- {
+		if last, err := batches.readRecord(endBatch - 1); err == nil {
+			batches.publishRecord(last)
+			break
+		} else if !isLost(err) {
 			return nil, errors.Join(err, log.Close())
 		}
-		batches.publishRecord(last)
 	}
 	return batches, nil
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, segmentlog.ErrNotFound) || errors.Is(err, recordlog.ErrDamaged)
 }
 
 func (batches *Batches) publishRecord(record *outcomeRecord) {
@@ -181,13 +187,13 @@ func (batches *Batches) AppendBatch(outcome *stream.Outcome, body *erasure.Body,
 }
 
 // PruneBatches advances the first batch until at most the configured number of sealed batches remains, and deletes whole files before it.
-// It writes nothing, so a lower number frees a full disk.
+// It needs no write, so a lower number frees a full disk. Its error also reports a damaged or deleted file.
 func (batches *Batches) PruneBatches() error {
 	record := *batches.last.Load()
 	for ; record.Batch+1-record.firstBatch > batches.retainedBatchCount; record.firstBatch++ {
 		// An unreadable outcome was deleted before a restart, or is damaged. Either way the batch after it cannot be served.
 		previous, err := batches.readRecord(record.firstBatch - 1)
-		if err != nil && !errors.Is(err, segmentlog.ErrNotFound) && !errors.Is(err, recordlog.ErrDamaged) {
+		if err != nil && !isLost(err) {
 			return err
 		} else if err == nil && record.sealedCount-previous.sealedCount <= batches.retainedBatchCount {
 			break
@@ -195,7 +201,7 @@ func (batches *Batches) PruneBatches() error {
 	}
 	batches.publishRecord(&record)
 	firstNumber := computeOutcomeNumber(min(record.firstBatch-1, max(record.Batch, minStateCount)-minStateCount))
-	return errors.Join(batches.log.DeleteBefore(firstNumber), batches.pruneRepairs(firstNumber))
+	return errors.Join(batches.log.DeleteBefore(firstNumber), batches.pruneRepairs(firstNumber), batches.log.CheckFiles())
 }
 
 func (batches *Batches) readRecord(batch uint64) (*outcomeRecord, error) {

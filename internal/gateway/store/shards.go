@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"laketon.example/laketon/internal/channels"
@@ -23,6 +24,8 @@ const (
 type Shards struct {
 	log        *segmentlog.Log
 	writeMutex sync.Mutex
+	// hasLostRecords is set, under writeMutex, until the shards in memory are written again.
+	hasLostRecords bool
 	// writeCount wakes the callers of WaitForShard.
 	writeCount channels.Watermark
 
@@ -52,7 +55,7 @@ func (shards *Shards) SaveShard(batch uint64, encoded []byte) error {
 	shards.writeMutex.Lock()
 	defer shards.writeMutex.Unlock()
 	if stored := shards.FindShard(batch); bytes.Equal(stored, encoded) {
-		return nil
+		return shards.log.SyncRecords()
 	} else if stored != nil {
 		return fmt.Errorf("batch=%d already has a shard of another descriptor", batch)
 	}
@@ -83,13 +86,35 @@ func (shards *Shards) WaitForShard(ctx context.Context, batch uint64) []byte {
 	}
 }
 
-// PruneShards deletes the shards that are ShardRetention or more batches before appliedBatch.
+// PruneShards deletes the shards that are ShardRetention or more batches before appliedBatch. Its error also reports a damaged or deleted file.
 func (shards *Shards) PruneShards(appliedBatch uint64) error {
 	firstBatch := max(appliedBatch, ShardRetention) - ShardRetention + 1
 	shards.mutex.Lock()
 	maps.DeleteFunc(shards.byBatch, func(batch uint64, _ []byte) bool { return batch < firstBatch })
 	shards.mutex.Unlock()
-	return shards.log.DeleteBefore(firstBatch)
+	return errors.Join(shards.log.DeleteBefore(firstBatch), shards.repairLog())
+}
+
+// repairLog returns the loss of a file or record, and writes the shards again. It does not wait for a concurrent SaveShard.
+func (shards *Shards) repairLog() error {
+	if !shards.writeMutex.TryLock() {
+		return nil
+	}
+	defer shards.writeMutex.Unlock()
+	loss := shards.log.CheckFiles()
+	if shards.hasLostRecords = shards.hasLostRecords || loss != nil; !shards.hasLostRecords {
+		return nil
+	}
+	shards.mutex.Lock()
+	byBatch := maps.Clone(shards.byBatch)
+	shards.mutex.Unlock()
+	for _, batch := range slices.Sorted(maps.Keys(byBatch)) {
+		if err := shards.log.AppendRecords(segmentlog.Record{Number: batch, Payload: byBatch[batch]}); err != nil {
+			return errors.Join(loss, err)
+		}
+	}
+	shards.hasLostRecords = false
+	return loss
 }
 
 // Close closes the files.

@@ -1,9 +1,11 @@
 package segmentlog
 
 import (
+	"errors"
 	"os"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 // WriteRecordFile atomically replaces the file at path by one that holds only record.
@@ -12,11 +14,27 @@ func WriteRecordFile(path string, record Record) error {
 	return atomicfile.WriteFile(path, encoded, 0o600)
 }
 
-// ReadRecordFile returns the record that WriteRecordFile has written to path.
-func ReadRecordFile(path string) (record Record, err error) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		record, _, err = cutRecord(content)
+// OverwriteRecordFile is [WriteRecordFile] with one sync, for a record of constant size that fits in a sector.
+// It replaces a file that is absent or refuses the write.
+func OverwriteRecordFile(path string, record Record, hook diskfault.Hook) error {
+	if err := errors.Join(hook.InjectFault(diskfault.OperationWrite, path), hook.InjectFault(diskfault.OperationSync, path)); err != nil {
+		return err
 	}
-	return record, err
+	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+		encoded, _ := encodeRecords([]Record{record}, 0)
+		_, err := file.Write(encoded)
+		if errors.Join(err, atomicfile.SyncData(file), checkFile(file, path, 0), file.Close()) == nil {
+			return nil
+		}
+	}
+	return WriteRecordFile(path, record)
+}
+
+// ReadRecordFile returns the record that WriteRecordFile has written to path. The error for an absent or unreadable one wraps recordlog.ErrDamaged.
+func ReadRecordFile(path string) (Record, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Record{}, classifyReadError(err)
+	}
+	return cutRecord(content)
 }

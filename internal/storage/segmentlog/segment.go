@@ -1,6 +1,8 @@
 package segmentlog
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,13 +12,15 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"syscall"
 
 	"laketon.example/laketon/internal/storage/recordlog"
 )
 
 const (
-	lengthSize = 4
-	numberSize = 8
+	lengthSize     = 4
+	numberSize     = 8
+	scanBufferSize = 64 << 10
 )
 
 var (
@@ -25,133 +29,213 @@ var (
 	recordFormat = recordlog.Format{LengthSize: lengthSize, ComputeChecksum: func(length, payload []byte) uint32 {
 		return crc32.Update(crc32.Checksum(length, checksumTable), checksumTable, payload)
 	}}
-	errTornTail = errors.New("no intact record follows")
 )
 
 // extent locates a framed record in its segment.
 type extent struct {
 	number       uint64
 	offset, size int64
+	checksum     uint32
 }
 
 type segment struct {
 	firstNumber uint64
 	path        string
+	// minSize is the size below which the file has lost data. The log's writeMutex guards it.
+	minSize int64
 
-	// mutex guards the index, which an older segment builds at its first read.
+	// mutex guards the index, which an older segment builds at its first read, and the replacement of the file.
 	mutex     sync.Mutex
 	extents   []extent
 	isIndexed bool
+}
+
+// scanResult describes a segment's file.
+type scanResult struct {
+	extents []extent
+	// damage is the first damage other than a torn last record.
+	damage error
+	// hasLostTail reports such damage after the last intact record.
+	hasLostTail bool
 }
 
 func encodeRecords(records []Record, offset int64) (encoded []byte, extents []extent) {
 	for _, record := range records {
 		start := len(encoded)
 		encoded = recordFormat.AppendRecord(encoded, slices.Concat(binary.BigEndian.AppendUint64(nil, record.Number), record.Payload))
-		extents = append(extents, extent{number: record.Number, offset: offset + int64(start), size: int64(len(encoded) - start)})
+		extents = append(extents, extent{
+			number: record.Number, offset: offset + int64(start), size: int64(len(encoded) - start), checksum: binary.BigEndian.Uint32(encoded[len(encoded)-crc32.Size:]),
+		})
 	}
 	return encoded, extents
 }
 
-func cutRecord(content []byte) (record Record, rest []byte, err error) {
-	framed, rest, err := recordFormat.CutRecord(content)
-	if err != nil {
-		return Record{}, nil, err
+func decodeRecord(framed []byte, readErr error) (Record, error) {
+	if readErr != nil {
+		return Record{}, classifyReadError(readErr)
 	} else if len(framed) < numberSize {
-		return Record{}, nil, fmt.Errorf("%w: byteCount=%d, expected at least %d", recordlog.ErrDamaged, len(framed), numberSize)
+		return Record{}, fmt.Errorf("%w: byteCount=%d, expected at least %d", recordlog.ErrDamaged, len(framed), numberSize)
 	}
-	return Record{Number: binary.BigEndian.Uint64(framed), Payload: framed[numberSize:]}, rest, nil
+	return Record{Number: binary.BigEndian.Uint64(framed), Payload: framed[numberSize:]}, nil
 }
 
-// scanRecords calls handleRecord for each record up to the first damaged one, with its framed size.
-func (segment *segment) scanRecords(handleRecord func(record Record, size int64) error) error {
-	content, err := os.ReadFile(segment.path)
+func cutRecord(content []byte) (Record, error) {
+	framed, _, err := recordFormat.CutRecord(content)
+	return decodeRecord(framed, err)
+}
+
+// classifyReadError wraps recordlog.ErrDamaged around an error that shows lost data. Others, such as EMFILE, say nothing about the file.
+func classifyReadError(err error) error {
+	for _, cause := range []error{io.EOF, os.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w: %w", recordlog.ErrDamaged, err)
+		}
+	}
+	return err
+}
+
+// scanRecords calls handleRecord, unless that is nil, for each intact record. Damage is no error.
+func (segment *segment) scanRecords(handleRecord func(Record) error) (result scanResult, err error) {
+	file, err := os.Open(segment.path)
+	if err = classifyReadError(err); errors.Is(err, recordlog.ErrDamaged) {
+		return scanResult{damage: err, hasLostTail: true}, nil
+	} else if err != nil {
+		return result, err
+	}
+	defer func() { _ = file.Close() }()
+	fileSize, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
-		return err
+		return result, err
 	}
-	for unread := content; len(unread) > 0; {
-		record, rest, err := cutRecord(unread)
+	listed, input := segment.readOffsets(), bufio.NewReaderSize(io.NewSectionReader(file, 0, fileSize), scanBufferSize)
+	// candidate is the position of the next record. Its checksum is not nil if it comes from the offsets file.
+	var candidate position
+	for candidate.offset < fileSize {
+		framed, err := recordFormat.ReadRecord(input, min(fileSize, cmp.Or(candidate.endOffset, fileSize))-candidate.offset)
+		record, err := decodeRecord(framed, err)
 		if err == nil {
-			err = handleRecord(record, int64(len(unread)-len(rest)))
-		} else if !hasIntactLastRecord(unread) {
-			err = fmt.Errorf("%w; %w", err, errTornTail)
+			found := extent{number: record.Number, offset: candidate.offset, size: int64(lengthSize + len(framed) + crc32.Size)}
+			found.checksum = recordFormat.ComputeChecksum(binary.BigEndian.AppendUint32(nil, uint32(len(framed))), framed)
+			if candidate.checksum == nil || *candidate.checksum == found.checksum {
+				result.extents, result.hasLostTail, candidate = append(result.extents, found), false, position{offset: found.offset + found.size}
+				if handleRecord != nil {
+					if err := handleRecord(record); err != nil {
+						return result, fmt.Errorf("read %s at offset=%d: %w", segment.path, found.offset, err)
+					}
+				}
+				continue
+			}
+		} else if !errors.Is(err, recordlog.ErrDamaged) {
+			return result, err
+		} else if !result.hasLostTail && !isTornRecord(file, candidate.offset, fileSize) {
+			result.damage, result.hasLostTail = cmp.Or(result.damage, fmt.Errorf("read %s at offset=%d: %w", segment.path, candidate.offset, err)), true
 		}
-		if err != nil {
-			return fmt.Errorf("read %s at offset=%d: %w", segment.path, len(content)-len(unread), err)
-		}
-		unread = rest
+		candidate = findNextPosition(file, fileSize, listed, candidate.offset)
+		input.Reset(io.NewSectionReader(file, candidate.offset, max(0, fileSize-candidate.offset)))
 	}
-	return nil
+	if len(listed) > len(result.extents) {
+		result.damage = cmp.Or(result.damage, fmt.Errorf("%w: %s has %d intact records, expected %d", recordlog.ErrDamaged, segment.path, len(result.extents), len(listed)))
+		result.hasLostTail = result.hasLostTail || listed[len(listed)-1].offset >= computeEndOffset(result.extents)
+	}
+	return result, nil
 }
 
-// hasIntactLastRecord reports whether content ends with an intact record. It does not rely on the length of an earlier one.
-func hasIntactLastRecord(content []byte) bool {
+func computeEndOffset(extents []extent) int64 {
+	if len(extents) == 0 {
+		return 0
+	}
+	return extents[len(extents)-1].offset + extents[len(extents)-1].size
+}
+
+// isTornRecord reports whether the file ends within the record at offset, and not with an intact record.
+func isTornRecord(file *os.File, offset, fileSize int64) bool {
+	if size, err := readFramedSize(file, offset); err != nil || offset+size <= fileSize {
+		return errors.Is(err, io.EOF)
+	}
+	content := make([]byte, fileSize-offset)
+	if _, err := file.ReadAt(content, offset); err != nil {
+		return false
+	}
 	for ; len(content) > lengthSize; content = content[1:] {
 		if decodeFramedSize(content) == int64(len(content)) {
-			if _, _, err := cutRecord(content); err == nil {
-				return true
+			if _, err := cutRecord(content); err == nil {
+				return false
 			}
 		}
 	}
-	return false
+	return true
 }
 
 func decodeFramedSize(header []byte) int64 {
 	return lengthSize + int64(binary.BigEndian.Uint32(header)) + crc32.Size
 }
 
+func readFramedSize(file *os.File, offset int64) (int64, error) {
+	var header [lengthSize]byte
+	_, err := file.ReadAt(header[:], offset)
+	return decodeFramedSize(header[:]), err
+}
+
+// readExtent returns the framed bytes and the record at location.
+func readExtent(file *os.File, location extent) (content []byte, record Record, err error) {
+	content = make([]byte, location.size)
+	if _, err = file.ReadAt(content, location.offset); err == nil {
+		record, err = cutRecord(content)
+	}
+	if actual := binary.BigEndian.Uint32(content[len(content)-crc32.Size:]); err == nil && actual != location.checksum {
+		err = fmt.Errorf("%w: checksum=%08x, expected %08x", recordlog.ErrDamaged, actual, location.checksum)
+	}
+	if err != nil {
+		return nil, Record{}, fmt.Errorf("read %s at offset=%d: %w", file.Name(), location.offset, classifyReadError(err))
+	}
+	return content, record, nil
+}
+
 func (segment *segment) addExtents(extents []extent) {
 	segment.mutex.Lock()
-	defer segment.mutex.Unlock()
 	segment.extents = append(segment.extents, extents...)
+	segment.mutex.Unlock()
+	segment.minSize = computeEndOffset(extents)
+	segment.writeOffsets(len(segment.extents) - len(extents))
 }
 
 func (segment *segment) readRecord(number uint64) ([]byte, error) {
-	file, err := os.Open(segment.path)
+	file, location, err := segment.openExtent(number)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	extent, err := segment.findExtent(file, number)
-	if err != nil {
-		return nil, err
-	}
-	content := make([]byte, extent.size)
-	if _, err := file.ReadAt(content, extent.offset); err != nil {
-		return nil, err
-	}
-	record, _, err := cutRecord(content)
-	if err != nil {
-		return nil, fmt.Errorf("read %s at offset=%d: %w", segment.path, extent.offset, err)
-	}
-	return record.Payload, nil
+	_, record, err := readExtent(file, location)
+	return record.Payload, err
 }
 
-func (segment *segment) findExtent(file *os.File, number uint64) (_ extent, err error) {
+func (segment *segment) openExtent(number uint64) (*os.File, extent, error) {
 	segment.mutex.Lock()
 	defer segment.mutex.Unlock()
 	if !segment.isIndexed {
-		if segment.extents, err = readExtents(file); err != nil {
-			return extent{}, err
+		result, err := segment.scanRecords(nil)
+		if err != nil {
+			return nil, extent{}, err
 		}
-		segment.isIndexed = true
+		segment.extents, segment.isIndexed = result.extents, true
 	}
-	index := sort.Search(len(segment.extents), func(index int) bool { return segment.extents[index].number > number })
-	if index == 0 || segment.extents[index-1].number != number {
-		return extent{}, fmt.Errorf("%w: number=%d in %s", ErrNotFound, number, segment.path)
+	index := sort.Search(len(segment.extents), func(index int) bool { return segment.extents[index].number > number }) - 1
+	if index < 0 || segment.extents[index].number != number {
+		// The replacements of damaged records can follow higher numbers.
+		index = slices.IndexFunc(segment.extents, func(location extent) bool { return location.number == number })
 	}
-	return segment.extents[index-1], nil
+	if index < 0 {
+		return nil, extent{}, fmt.Errorf("%w: number=%d in %s", ErrNotFound, number, segment.path)
+	}
+	file, err := os.Open(segment.path)
+	return file, segment.extents[index], classifyReadError(err)
 }
 
-// readExtents reads only the length and number of each record, up to the first that exceeds the file.
-func readExtents(file *os.File) (extents []extent, err error) {
-	fileSize, err := file.Seek(0, io.SeekEnd)
-	var header [lengthSize + numberSize]byte
-	for offset := int64(0); err == nil && offset+int64(len(header)) <= fileSize; offset += decodeFramedSize(header[:]) {
-		_, err = file.ReadAt(header[:], offset)
-		if size := decodeFramedSize(header[:]); offset+size <= fileSize {
-			extents = append(extents, extent{number: binary.BigEndian.Uint64(header[lengthSize:]), offset: offset, size: size})
+func (segment *segment) deleteFiles() error {
+	for _, path := range []string{segment.path + offsetsSuffix, segment.path} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
 		}
 	}
-	return extents, err
+	return nil
 }

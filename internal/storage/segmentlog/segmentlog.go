@@ -5,6 +5,7 @@
 package segmentlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -17,7 +18,6 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/storage/diskfault"
-	"laketon.example/laketon/internal/storage/recordlog"
 )
 
 const segmentSuffix = ".segment"
@@ -30,10 +30,7 @@ type Options struct {
 	Directory string
 	// SegmentSize is the size in bytes from which a new segment starts.
 	SegmentSize int64
-	// IsReplaceable lets Open discard intact records after a damaged one in the last segment, and ReplayRecords skip them in the others. Without it that is an error,
-	// and each call of AppendRecords must pass one record, so that a power loss can tear only the last.
-	IsReplaceable bool
-	FaultHook     diskfault.Hook
+	FaultHook   diskfault.Hook
 }
 
 // Record is a payload with its number.
@@ -48,16 +45,23 @@ type Log struct {
 
 	// writeMutex guards the fields up to mutex, and is held for every change of segments.
 	writeMutex sync.Mutex
-	// file is the last segment, or nil until the next append opens it and truncates it to size.
+	// file is the last segment, or nil until openLastSegment opens it.
 	file      *os.File
 	size      int64
 	maxNumber uint64
+	// isSynced is set while file durably ends at size. needsCopy is set while the last segment has damage.
+	isSynced, needsCopy bool
+	// emptySegments follow the last segment, and have no intact record.
+	emptySegments []*segment
+	// loss is the next result of CheckFiles.
+	loss        error
+	hasLostTail bool
 
 	mutex    sync.Mutex
 	segments []*segment
 }
 
-// Open opens or creates the log in options.Directory, and discards a torn last record.
+// Open opens or creates the log in options.Directory, and changes no segment. Damage costs only the records that it touches.
 func Open(options Options) (*Log, error) {
 	if err := atomicfile.MakeDirectory(options.Directory, 0o700); err != nil {
 		return nil, err
@@ -68,57 +72,23 @@ func Open(options Options) (*Log, error) {
 	}
 	log := &Log{options: options}
 	for _, file := range files {
-		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
-		if firstNumber, err := strconv.ParseUint(name, 10, 64); isSegment && err == nil {
-			log.segments = append(log.segments, log.newSegment(firstNumber))
+		// An offsets file without its segment shows a deletion.
+		name, isSegment := strings.CutSuffix(strings.TrimSuffix(file.Name(), offsetsSuffix), segmentSuffix)
+		firstNumber, err := strconv.ParseUint(name, 10, 64)
+		if !isSegment || err != nil || len(log.segments) > 0 && log.segments[len(log.segments)-1].firstNumber == firstNumber {
+			continue
 		}
+		found := log.newSegment(firstNumber)
+		if info, err := os.Stat(found.path); err == nil {
+			found.minSize = info.Size()
+		}
+		log.segments = append(log.segments, found)
 	}
-	return log, log.recoverLastSegment()
+	return log, log.loadLastSegment()
 }
 
 func (log *Log) newSegment(firstNumber uint64) *segment {
 	return &segment{firstNumber: firstNumber, path: filepath.Join(log.options.Directory, fmt.Sprintf("%020d%s", firstNumber, segmentSuffix))}
-}
-
-func (log *Log) recoverLastSegment() error {
-	for _, last := range slices.Backward(log.segments) {
-		err := last.scanRecords(func(record Record, size int64) error {
-			last.extents = append(last.extents, extent{number: record.Number, offset: log.size, size: size})
-			log.size, log.maxNumber = log.size+size, max(log.maxNumber, record.Number)
-			return nil
-		})
-		if isDiscarded := errors.Is(err, errTornTail) || log.options.IsReplaceable && errors.Is(err, recordlog.ErrDamaged); err != nil && !isDiscarded {
-			return err
-		}
-		if last.isIndexed = true; log.size > 0 {
-			// A killed process can leave records that are readable but not durable before this sync.
-			return log.openLastSegment()
-		}
-		if err := os.Remove(last.path); err != nil {
-			return err
-		}
-		log.segments = log.segments[:len(log.segments)-1]
-	}
-	return nil
-}
-
-func (log *Log) openLastSegment() error {
-	if log.file != nil || len(log.segments) == 0 {
-		return nil
-	}
-	flags := os.O_WRONLY
-	if log.size == 0 {
-		flags |= os.O_CREATE
-	}
-	file, err := os.OpenFile(log.segments[len(log.segments)-1].path, flags, 0o600)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.Truncate(log.size), atomicfile.SyncData(file), atomicfile.SyncDirectory(log.options.Directory)); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	log.file = file
-	return nil
 }
 
 // AppendRecords writes and syncs records, of which there is at least one. After an error the log is as before, and usable.
@@ -131,8 +101,8 @@ func (log *Log) AppendRecords(records ...Record) error {
 	last := log.segments[len(log.segments)-1]
 	encoded, extents := encodeRecords(records, log.size)
 	if err := log.writeSynced(last.path, encoded); err != nil {
-		// If this truncation fails too, the next append repeats it.
-		_, _ = log.closeFile(), log.openLastSegment()
+		log.isSynced = false
+		_ = log.openLastSegment() // If this truncation fails too, the next append repeats it.
 		return err
 	}
 	for _, record := range records {
@@ -167,17 +137,7 @@ func (log *Log) writeSynced(path string, encoded []byte) error {
 	if err := log.options.FaultHook.InjectFault(diskfault.OperationSync, path); err != nil {
 		return err
 	}
-	return errors.Join(atomicfile.SyncData(log.file), checkSameFile(log.file, path))
-}
-
-// checkSameFile returns nil if file is still at path. A deleted file accepts writes and syncs, but keeps nothing.
-func checkSameFile(file *os.File, path string) error {
-	expected, fileErr := file.Stat()
-	actual, pathErr := os.Stat(path)
-	if err := errors.Join(fileErr, pathErr); err != nil || os.SameFile(expected, actual) {
-		return err
-	}
-	return fmt.Errorf("%s was replaced while in use", path)
+	return errors.Join(atomicfile.SyncData(log.file), checkFile(log.file, path, log.size))
 }
 
 func (log *Log) getSegments() []*segment {
@@ -193,6 +153,7 @@ func (log *Log) setSegments(segments []*segment) {
 }
 
 // ReadRecord returns the payload of the last record with the given number, in a log whose numbers never decrease.
+// The error for a lost record wraps ErrNotFound or recordlog.ErrDamaged.
 func (log *Log) ReadRecord(number uint64) ([]byte, error) {
 	segments := log.getSegments()
 	index := sort.Search(len(segments), func(index int) bool { return segments[index].firstNumber > number })
@@ -202,15 +163,25 @@ func (log *Log) ReadRecord(number uint64) ([]byte, error) {
 	return segments[index-1].readRecord(number)
 }
 
-// ReplayRecords calls handleRecord for every record, in the order of writing. It must not run during an append.
+// ReplayRecords calls handleRecord for every intact record, in the order of writing. CheckFiles then reports damage.
 func (log *Log) ReplayRecords(handleRecord func(Record) error) error {
-	for _, segment := range log.getSegments() {
-		err := segment.scanRecords(func(record Record, _ int64) error { return handleRecord(record) })
-		if isSkipped := log.options.IsReplaceable && errors.Is(err, recordlog.ErrDamaged); err != nil && !isSkipped {
+	log.writeMutex.Lock()
+	defer log.writeMutex.Unlock()
+	for _, segment := range log.segments {
+		result, err := segment.scanRecords(handleRecord)
+		if log.loss = cmp.Or(log.loss, result.damage); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// GetFirstNumber returns the number at which the first segment starts, or 0.
+func (log *Log) GetFirstNumber() uint64 {
+	if segments := log.getSegments(); len(segments) > 0 {
+		return segments[0].firstNumber
+	}
+	return 0
 }
 
 // GetMaxNumber returns the highest number that was written, or 0.
@@ -246,7 +217,7 @@ func (log *Log) DeleteAll() error {
 		}
 	}
 	log.size, log.maxNumber = 0, 0
-	return log.closeFile()
+	return errors.Join(log.closeFile(), log.deleteEmptySegments())
 }
 
 // MoveSegments empties the log, whose directory becomes directory unless the log has no record.
@@ -268,7 +239,7 @@ func (log *Log) MoveSegments(directory string) error {
 }
 
 func (log *Log) deleteFirstSegment() error {
-	if err := os.Remove(log.segments[0].path); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := cmp.Or(log.segments[0].deleteFiles(), atomicfile.MakeDirectory(log.options.Directory, 0o700)); err != nil {
 		return err
 	}
 	log.setSegments(slices.Clone(log.segments[1:]))
@@ -283,6 +254,7 @@ func (log *Log) Close() error {
 }
 
 func (log *Log) closeFile() (err error) {
+	log.isSynced, log.needsCopy = false, false
 	if log.file != nil {
 		err, log.file = log.file.Close(), nil
 	}

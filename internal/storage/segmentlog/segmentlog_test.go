@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -94,24 +95,88 @@ func writeSegment(t *testing.T, content []byte) segmentlog.Options {
 	return options
 }
 
-func TestOpenDiscardsTornTailButReportsEarlierDamage(t *testing.T) {
+// writeNumbers returns the options of a closed log with the records 1 to 3, and the path of its segment.
+func writeNumbers(t *testing.T) (segmentlog.Options, string) {
+	options := segmentlog.Options{Directory: t.TempDir(), SegmentSize: 1000}
+	log := openLog(t, options)
+	appendNumbers(t, log, 1, 2, 3)
+	require.NoError(t, log.Close())
+	return options, filepath.Join(options.Directory, firstSegmentName)
+}
+
+func TestDamageCostsOnlyItsRecordAndIsReported(t *testing.T) {
 	content := buildSegment(t)
-	for offset := len(content) / 3; offset < len(content); offset++ {
-		content[offset] ^= 0x80
-		damaged, truncated := writeSegment(t, content), writeSegment(t, content[:offset])
-		content[offset] ^= 0x80
-		expected := []uint64{1, 2, 9}
-		if offset < 2*len(content)/3 {
-			_, err := segmentlog.Open(damaged)
-			require.ErrorIs(t, err, recordlog.ErrDamaged, "offset=%d", offset)
-			damaged.IsReplaceable, expected = true, []uint64{1, 9}
-		}
-		for _, options := range []segmentlog.Options{damaged, truncated} {
-			log := openLog(t, options)
-			appendNumbers(t, log, 9)
-			require.Equal(t, expected, listNumbers(t, log), "offset=%d", offset)
+	recordSize := len(content) / 3
+	for offset := range content {
+		options, path := writeNumbers(t)
+		damaged := slices.Clone(content)
+		damaged[offset] ^= 0x80
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		log := openLog(t, options)
+		require.Equal(t, offset >= 2*recordSize, log.HasLostTail(), "offset=%d", offset)
+		require.ErrorIs(t, log.CheckFiles(), recordlog.ErrDamaged)
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, damaged, actual, "Open must change no segment")
+		appendNumbers(t, log, 9)
+		reopened := openLog(t, options)
+		require.Equal(t, slices.Delete([]uint64{1, 2, 3, 9}, offset/recordSize, offset/recordSize+1), listNumbers(t, reopened), "offset=%d", offset)
+		require.NoError(t, reopened.CheckFiles())
+	}
+}
+
+func TestSegmentWithoutOffsetsTellsTornTailFromDamage(t *testing.T) {
+	content := buildSegment(t)
+	recordSize := len(content) / 3
+	for offset := recordSize; offset < len(content); offset++ {
+		torn := openLog(t, writeSegment(t, content[:offset]))
+		require.False(t, torn.HasLostTail())
+		appendNumbers(t, torn, 9)
+		require.Equal(t, append([]uint64{1, 2}[:offset/recordSize], 9), listNumbers(t, torn), "offset=%d", offset)
+		require.NoError(t, torn.CheckFiles())
+		if offset < 2*recordSize {
+			damaged := slices.Clone(content)
+			damaged[offset] ^= 0x80
+			log, isLengthIntact := openLog(t, writeSegment(t, damaged)), offset >= recordSize+4
+			require.ErrorIs(t, log.CheckFiles(), recordlog.ErrDamaged, "offset=%d", offset)
+			require.Equal(t, !isLengthIntact, log.HasLostTail())
+			require.Equal(t, isLengthIntact, slices.Contains(listNumbers(t, log), 3))
 		}
 	}
+}
+
+func TestRecordForgedInPayloadIsNotRecovered(t *testing.T) {
+	options, forged := segmentlog.Options{Directory: t.TempDir(), SegmentSize: 1000}, buildSegment(t)
+	log := openLog(t, options)
+	require.NoError(t, log.AppendRecords(segmentlog.Record{Number: 1, Payload: append(make([]byte, 4), forged...)}))
+	appendNumbers(t, log, 7)
+	path := filepath.Join(options.Directory, firstSegmentName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[3] = 8 // This length points at the first forged record.
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.Equal(t, []uint64{7}, listNumbers(t, openLog(t, options)))
+}
+
+func TestReopenedLogWritesLastRecordsAgainBeforeSync(t *testing.T) {
+	options, path := writeNumbers(t)
+	log := openLog(t, options)
+	require.NoError(t, os.Remove(path+".offsets"))
+	before := readWrittenByteCount(t)
+	require.NoError(t, log.SyncRecords())
+	const offsetsSize = 3 * 12
+	require.GreaterOrEqual(t, readWrittenByteCount(t)-before, offsetsSize+2*len(buildSegment(t))/3)
+}
+
+// readWrittenByteCount returns the bytes that this process has passed to the kernel for writing.
+func readWrittenByteCount(t *testing.T) (byteCount int) {
+	content, err := os.ReadFile("/proc/self/io")
+	if err != nil {
+		t.Skip("needs Linux's I/O accounting:", err)
+	}
+	_, err = fmt.Sscanf(string(content), "rchar: %d\nwchar: %d", new(int), &byteCount)
+	require.NoError(t, err)
+	return byteCount
 }
 
 func FuzzOpen(f *testing.F) {
@@ -119,7 +184,6 @@ func FuzzOpen(f *testing.F) {
 	f.Add(make([]byte, 64))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		options := writeSegment(t, content)
-		options.IsReplaceable = true
 		log := openLog(t, options)
 		expected := append(listNumbers(t, log), 9)
 		appendNumbers(t, log, 9)
@@ -127,11 +191,22 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
-func TestAppendFailsOnceSegmentIsDeleted(t *testing.T) {
-	options := writeSegment(t, buildSegment(t))
-	log := openLog(t, options)
-	require.NoError(t, os.Remove(filepath.Join(options.Directory, firstSegmentName)))
-	for range 2 {
-		require.ErrorIs(t, log.AppendRecords(segmentlog.Record{Number: 4}), os.ErrNotExist)
+func TestRunningLogReportsAndReplacesLostSegment(t *testing.T) {
+	for name, test := range map[string]struct {
+		loseData func(path string) error
+		expected []uint64
+	}{
+		"deleted":           {os.Remove, []uint64{1, 2, 3, 4, 5}},
+		"deleted directory": {func(path string) error { return os.RemoveAll(filepath.Dir(path)) }, []uint64{1, 2, 3, 4, 5}},
+		"truncated":         {func(path string) error { return os.Truncate(path, 20) }, []uint64{1, 5}},
+	} {
+		options, path := writeNumbers(t)
+		log := openLog(t, options)
+		appendNumbers(t, log, 4)
+		require.NoError(t, test.loseData(path))
+		appendNumbers(t, log, 5)
+		require.Error(t, log.CheckFiles(), name)
+		require.NoError(t, log.CheckFiles(), name)
+		require.Equal(t, test.expected, listNumbers(t, openLog(t, options)), name)
 	}
 }
