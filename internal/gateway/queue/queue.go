@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
@@ -71,6 +72,8 @@ type Queue struct {
 	options            Options
 	pendingLog, keyLog *segmentlog.Log
 	additions          chan *addition
+	// loggedFirstSerial is the firstPendingSerial of the last key record.
+	loggedFirstSerial atomic.Uint64
 
 	// writeMutex is held for each write of pendingLog or the bounds.
 	writeMutex sync.Mutex
@@ -256,6 +259,7 @@ func (queue *Queue) writeKeyRecord(record *keyRecord) error {
 	if err := queue.keyLog.AppendRecords(record.encodeRecord()); err != nil {
 		return err
 	}
+	queue.loggedFirstSerial.Store(record.firstPendingSerial)
 	// The record is durable, so it must not be written again. The next one repeats a failed deletion.
 	// The batch before the floor may still have remembered keys.
 	_ = queue.keyLog.DeleteBefore(record.floorBatch - 1)

@@ -88,6 +88,7 @@ func (queue *Queue) loadPending(last *keyRecord) error {
 	var gaps []serialRange
 	serialsByTag := map[uint64]uint64{bounds.lastTag: bounds.serials.end - 1}
 	queue.nextSerial, queue.lastTag, queue.checkedCursor = max(bounds.serials.start, last.firstPendingSerial), bounds.lastTag, bounds.checkedCursor
+	queue.loggedFirstSerial.Store(last.firstPendingSerial)
 	queue.firstCopySerial, queue.hasLostPending = bounds.firstCopySerial, bounds.firstCopySerial > 0
 	skipTo := func(serial uint64) {
 		if serial > queue.nextSerial {
@@ -183,6 +184,7 @@ func (queue *Queue) syncBounds(isIdle bool) error {
 		return err
 	}
 	queue.syncedBounds = bounds
-	_ = queue.pendingLog.DeleteBefore(first) // The next call repeats a failed deletion.
+	// The key log must explain the deletion too, in case the bounds are lost. The next call repeats a failed deletion.
+	_ = queue.pendingLog.DeleteBefore(min(first, queue.loggedFirstSerial.Load()))
 	return nil
 }
