@@ -159,13 +159,11 @@ func TestRecordForgedInPayloadIsNotRecovered(t *testing.T) {
 }
 
 func TestReopenedLogWritesLastRecordsAgainBeforeSync(t *testing.T) {
-	options, path := writeNumbers(t)
-	log := openLog(t, options)
-	require.NoError(t, os.Remove(path+".offsets"))
+	options, record := segmentlog.Options{Directory: t.TempDir(), SegmentSize: 1}, segmentlog.Record{Number: 1, Payload: make([]byte, 1<<20)}
+	require.NoError(t, openLog(t, options).AppendRecords(record, record))
 	before := readWrittenByteCount(t)
-	require.NoError(t, log.SyncRecords())
-	const offsetsSize = 3 * 12
-	require.GreaterOrEqual(t, readWrittenByteCount(t)-before, offsetsSize+2*len(buildSegment(t))/3)
+	require.NoError(t, openLog(t, options).SyncRecords())
+	require.Greater(t, readWrittenByteCount(t)-before, 2*len(record.Payload))
 }
 
 // readWrittenByteCount returns the bytes that this process has passed to the kernel for writing.
