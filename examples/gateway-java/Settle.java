@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -18,17 +19,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32;
 
 /**
  * Settles a firm's payments through its Laketon gateway, with only the standard library of Java 17.
  *
- * <p>PAYMENTS_FILE has one line KEY,PAYEE_MEMBER,AMOUNT for each payment of this firm, and only ever grows.
- * The program posts the payments that the stream has not shown, and nets those of all firms into LEDGER_FILE.
- * Once its own are final, it prints the proof of the last one and exits. It may be killed and run again at any time.
+ * <p>PAYMENTS_FILE has one line KEY,PAYEE_MEMBER,AMOUNT for each payment of this firm, and only ever grows. A line counts once it has its line feed.
+ * The program posts the payments that the stream has not shown, and nets those of all firms into LEDGER_FILE, from the ledger's first_batch to the present.
+ * Once its own are final, it prints the proof of the last one, if the gateway retains that, and exits. It may be killed and run again at any time.
  */
 public record Settle(String gatewayUrl, String token, Map<String, String> payments, Path ledgerPath) {
     private static final int MAX_ENTRY_COUNT = 4096;
     private static final int TIMEOUT_MILLIS = 30_000;
+    private static final long SAVE_INTERVAL_NANOS = 1_000_000_000;
     private static final Pattern PAYMENT_DATA = Pattern.compile("([0-9]{1,9}),([0-9]{1,9})");
     private static final Pattern PAYMENT_LINE = Pattern.compile("([\\w.-]{1,64}),(" + PAYMENT_DATA + ")");
     private static final Pattern JSON_FIELD = Pattern.compile("\"(\\w+)\":(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|(\\w+))");
@@ -38,14 +41,19 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
             exitWithError("Usage: java Settle.java GATEWAY_URL TOKEN_FILE PAYMENTS_FILE LEDGER_FILE");
         }
         String token = Files.readString(Path.of(arguments[1])).strip();
-        var application = new Settle(arguments[0].replaceAll("/$", ""), token, readPayments(Path.of(arguments[2])), Path.of(arguments[3]).toAbsolutePath());
-        while (true) {
-            try {
-                System.out.println(application.settlePayments());
-                return;
-            } catch (IOException error) {
-                System.err.println("retrying after: " + error);
-                Thread.sleep(1000);
+        try (var lockFile = FileChannel.open(Path.of(arguments[3] + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lockFile.tryLock() == null) {
+                exitWithError(arguments[3] + ".lock is locked, expected no other process on this ledger");
+            }
+            var application = new Settle(arguments[0].replaceAll("/$", ""), token, readPayments(Path.of(arguments[2])), Path.of(arguments[3]).toAbsolutePath());
+            while (true) {
+                try {
+                    application.settlePayments();
+                    return;
+                } catch (IOException error) {
+                    System.err.println("retrying after: " + error);
+                    Thread.sleep(1000);
+                }
             }
         }
     }
@@ -55,65 +63,98 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
         System.exit(1);
     }
 
-    /** Returns the data of each key, in the order of the file. */
+    /** Returns the data of each key, in the order of the file. The writer may not have finished a line without a line feed. */
     private static Map<String, String> readPayments(Path path) throws IOException {
+        String text = new String(Files.readAllBytes(path), UTF_8).replaceFirst("^\\uFEFF", "");
+        int completeLength = text.lastIndexOf('\n') + 1;
+        if (completeLength < text.length()) {
+            System.err.println(path + ": ignoring line=" + text.substring(completeLength) + " until it ends with a line feed");
+        }
         var payments = new LinkedHashMap<String, String>();
-        for (String line : Files.readAllLines(path)) {
+        for (String line : text.substring(0, completeLength).lines().filter(line -> !line.isEmpty()).toList()) {
             var payment = PAYMENT_LINE.matcher(line);
             if (!payment.matches() || payments.put(payment.group(1), payment.group(2)) != null) {
                 exitWithError(path + ": line=" + line + ", expected KEY,PAYEE_MEMBER,AMOUNT with a new key");
             }
         }
-        if (payments.isEmpty()) {
-            exitWithError(path + " is empty, expected at least one payment");
-        }
         return payments;
     }
 
-    /** Returns the proof of the last payment. After any failure it can start again, also on a gateway that has lost its disk. */
-    private String settlePayments() throws IOException {
+    private long computeChecksum(long paymentCount) {
+        var checksum = new CRC32();
+        payments.entrySet().stream().limit(paymentCount).forEach(payment -> checksum.update((payment.getKey() + "," + payment.getValue() + "\n").getBytes(UTF_8)));
+        return checksum.getValue();
+    }
+
+    private String encodeData(String key) {
+        return HexFormat.of().formatHex(payments.get(key).getBytes(UTF_8));
+    }
+
+    /** After any failure it can start again, also on a gateway that has lost its disk. */
+    private void settlePayments() throws IOException {
         var status = parseFields(fetchLine("/v1/status", null));
         if (status.get("state").equals("catching-up")) {
             throw new IOException("gateway is catching up");
         }
+        long firstBatch = Long.parseLong(status.get("first_batch")), appliedBatch = Long.parseLong(status.get("applied_batch"));
         var ledger = loadLedger();
         var keys = List.copyOf(payments.keySet());
-        ledger.putIfAbsent("next_batch", Long.valueOf(status.get("first_batch")));
-        ledger.putIfAbsent("settled_count", 0L);
-        if (ledger.get("settled_count").equals(ledger.getOrDefault("posted_count", 0L))) {
-            ledger.put("first_attempt_batch", Long.valueOf(status.get("applied_batch")));
+        if (ledger.putIfAbsent("next_batch", firstBatch) == null) {
+            ledger.put("first_batch", firstBatch);
         }
-        ledger.put("posted_count", (long) keys.size());
-        saveLedger(ledger);
+        int settledCount = ledger.getOrDefault("settled_count", 0L).intValue();
+        long checksum = computeChecksum(settledCount);
+        if (keys.size() < settledCount || ledger.getOrDefault("settled_crc32", checksum) != checksum) {
+            exitWithError("the payments file does not start with the ledger's settled_count=" + settledCount + " payments, expected a file that only grows");
+        }
 
         // The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
         try (var stream = sendRequest("/v1/stream?from_batch=" + ledger.get("next_batch"), null)) {
-            for (int start = ledger.get("settled_count").intValue(); start < keys.size(); start += MAX_ENTRY_COUNT) {
-                postPayments(keys.subList(start, Math.min(keys.size(), start + MAX_ENTRY_COUNT)), ledger.get("first_attempt_batch"));
+            for (int start = settledCount; start < keys.size(); start += MAX_ENTRY_COUNT) {
+                postPayments(keys.subList(start, Math.min(keys.size(), start + MAX_ENTRY_COUNT)), ledger);
             }
-            boolean isSettled = ledger.get("settled_count") >= keys.size();
-            while (!isSettled) {
+            boolean isSettled = settledCount == keys.size() && ledger.get("next_batch") > appliedBatch;
+            for (long saveTime = System.nanoTime(); !isSettled; ) {
                 var line = parseFields(readLine(stream));
                 if (line.get("type").equals("batch")) {
                     ledger.put("next_batch", Long.parseLong(line.get("batch")) + 1);
-                    saveLedger(ledger);
-                    isSettled = ledger.get("settled_count") >= keys.size();
-                } else {
+                    if (settledCount > 0) { // Payments become final in their order, so the ledger has seen each one since the first.
+                        ledger.put("first_attempt_batch", ledger.get("next_batch"));
+                    }
+                    isSettled = settledCount == keys.size() && ledger.get("next_batch") > appliedBatch;
+                    if (isSettled || System.nanoTime() - saveTime >= 0) {
+                        ledger.putAll(Map.of("settled_count", (long) settledCount, "settled_crc32", computeChecksum(settledCount)));
+                        saveLedger(ledger);
+                        saveTime = System.nanoTime() + SAVE_INTERVAL_NANOS;
+                    }
+                } else if (line.get("type").equals("entry")) {
                     applyEntry(ledger, line);
-                    boolean isOwn = line.get("member").equals(status.get("member")) && payments.containsKey(line.get("key"));
-                    ledger.merge("settled_count", isOwn ? 1L : 0L, Long::sum);
+                    String key = line.get("key");
+                    if (line.get("member").equals(status.get("member")) && settledCount < keys.size() && key.equals(keys.get(settledCount))) {
+                        if (!line.get("data").equals(encodeData(key))) {
+                            exitWithError("key=%s is final with data=%s, expected %s".formatted(key, line.get("data"), encodeData(key)));
+                        }
+                        settledCount++;
+                        ledger.putAll(Map.of("settled_batch", Long.valueOf(line.get("batch")), "settled_index", Long.valueOf(line.get("index"))));
+                    }
                 }
             }
         }
-        var last = parseFields(fetchLine("/v1/entries?key=" + keys.get(keys.size() - 1), null));
-        return fetchLine("/v1/batches/%s/entries/%s/proof?wait=20s".formatted(last.get("batch"), last.get("index")), null);
+        if (ledger.getOrDefault("settled_batch", 0L) >= firstBatch) {
+            System.out.println(fetchLine("/v1/batches/%s/entries/%s/proof?wait=20s".formatted(ledger.get("settled_batch"), ledger.get("settled_index")), null));
+        }
     }
 
-    private void postPayments(List<String> keys, long firstAttemptBatch) throws IOException {
-        String entries = keys.stream()
-                .map(key -> "{\"key\":\"%s\",\"data\":\"%s\"}".formatted(key, HexFormat.of().formatHex(payments.get(key).getBytes(UTF_8))))
-                .collect(Collectors.joining(","));
-        fetchLine("/v1/entries", "{\"entries\":[%s],\"first_attempt_batch\":%s}".formatted(entries, firstAttemptBatch));
+    /** Without first_attempt_batch, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again. */
+    private void postPayments(List<String> keys, Map<String, Long> ledger) throws IOException {
+        String entries = keys.stream().map(key -> "{\"key\":\"%s\",\"data\":\"%s\"}".formatted(key, encodeData(key))).collect(Collectors.joining(","));
+        String answer = fetchLine("/v1/entries", "{\"entries\":[%s],\"first_attempt_batch\":%s}".formatted(entries, ledger.get("first_attempt_batch")));
+        for (String element : answer.split("\\},\\{")) {
+            var state = parseFields(element);
+            if (state.get("status").equals("dropped") || state.get("status").equals("final") && Long.parseLong(state.get("batch")) < ledger.get("next_batch")) {
+                exitWithError("key=%s has status=%s batch=%s, expected an entry from next_batch=%s on".formatted(state.get("key"), state.get("status"), state.get("batch"), ledger.get("next_batch")));
+            }
+        }
     }
 
     /** Ignores data that is no payment, because any firm can post any bytes. */
@@ -160,7 +201,8 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
             connection.getOutputStream().write(body.getBytes(UTF_8));
         }
         if (connection.getResponseCode() / 100 == 4) {
-            exitWithError(new String(connection.getErrorStream().readAllBytes(), UTF_8));
+            var problem = connection.getErrorStream();
+            exitWithError("HTTP status=" + connection.getResponseCode() + ": " + (problem == null ? "" : new String(problem.readAllBytes(), UTF_8)));
         }
         return new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8));
     }

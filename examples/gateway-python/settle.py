@@ -3,11 +3,12 @@
 
 Usage: settle.py GATEWAY_URL TOKEN_FILE PAYMENTS_FILE LEDGER_FILE
 
-PAYMENTS_FILE has one line KEY,PAYEE_MEMBER,AMOUNT for each payment of this firm, and only ever grows.
-The program posts the payments that the stream has not shown, and nets those of all firms into LEDGER_FILE.
-Once its own are final, it prints the proof of the last one and exits. It may be killed and run again at any time.
+PAYMENTS_FILE has one line KEY,PAYEE_MEMBER,AMOUNT for each payment of this firm, and only ever grows. A line counts once it has its line feed.
+The program posts the payments that the stream has not shown, and nets those of all firms into LEDGER_FILE, from the ledger's first_batch to the present.
+Once its own are final, it prints the proof of the last one, if the gateway retains that, and exits. It may be killed and run again at any time.
 """
 
+import fcntl
 import http.client
 import json
 import os
@@ -16,10 +17,12 @@ import sys
 import time
 import urllib.error
 import urllib.request
+import zlib
 from pathlib import Path
 
 MAX_ENTRY_COUNT = 4096
 TIMEOUT_SECONDS = 30
+SAVE_INTERVAL_SECONDS = 1
 PAYMENT_DATA = re.compile(rb"([0-9]{1,9}),([0-9]{1,9})")
 
 
@@ -27,10 +30,11 @@ class Gateway:
     def __init__(self, url, token):
         self.url = url.rstrip("/")
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # http_proxy must not receive the token.
 
     def send_request(self, path, body=None):
         data = None if body is None else json.dumps(body).encode()
-        return urllib.request.urlopen(urllib.request.Request(self.url + path, data, self.headers), timeout=TIMEOUT_SECONDS)
+        return self.opener.open(urllib.request.Request(self.url + path, data, self.headers), timeout=TIMEOUT_SECONDS)
 
     def fetch_json(self, path, body=None):
         with self.send_request(path, body) as response:
@@ -38,16 +42,21 @@ class Gateway:
 
 
 def read_payments(path):
-    """Returns the data of each key, in the order of the file."""
+    """Returns the data of each key, in the order of the file. The writer may not have finished a line without a line feed."""
+    *lines, incomplete_line = path.read_text(encoding="utf-8-sig", errors="replace").split("\n")
+    if incomplete_line:
+        print(f"{path}: ignoring line={incomplete_line!r} until it ends with a line feed", file=sys.stderr)
     payments = {}
-    for line in path.read_text().splitlines():
+    for line in filter(None, lines):
         key, _, data = line.partition(",")
         if not re.fullmatch(r"[\w.-]{1,64}", key, re.ASCII) or key in payments or not PAYMENT_DATA.fullmatch(data.encode()):
             sys.exit(f"{path}: line={line!r}, expected KEY,PAYEE_MEMBER,AMOUNT with a new key")
         payments[key] = data.encode()
-    if not payments:
-        sys.exit(f"{path} is empty, expected at least one payment")
     return payments
+
+
+def compute_checksum(payments, payment_count):
+    return zlib.crc32(b"".join(b"%s,%s\n" % (key.encode(), data) for key, data in list(payments.items())[:payment_count]))
 
 
 def load_ledger(path):
@@ -75,49 +84,70 @@ def apply_entry(ledger, entry):
             ledger[f"balance.{member}"] = ledger.get(f"balance.{member}", 0) + change
 
 
+def post_payments(gateway, payments, ledger):
+    """Without first_attempt_batch, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again."""
+    keys = list(payments)
+    for start in range(ledger["settled_count"], len(keys), MAX_ENTRY_COUNT):
+        entries = [{"key": key, "data": payments[key].hex()} for key in keys[start : start + MAX_ENTRY_COUNT]]
+        for state in gateway.fetch_json("/v1/entries", {"entries": entries, "first_attempt_batch": ledger.get("first_attempt_batch")})["entries"]:
+            if state["status"] == "dropped" or state["status"] == "final" and state["batch"] < ledger["next_batch"]:
+                sys.exit(f"key={state['key']} has status={state['status']} batch={state['batch']}, expected an entry from next_batch={ledger['next_batch']} on")
+
+
 def settle_payments(gateway, payments, ledger_path):
-    """Returns the proof of the last payment. After any failure it can start again, also on a gateway that has lost its disk."""
+    """After any failure it can start again, also on a gateway that has lost its disk."""
     status, ledger, keys = gateway.fetch_json("/v1/status"), load_ledger(ledger_path), list(payments)
     if status["state"] == "catching-up":
         raise ConnectionError("gateway is catching up")
-    ledger.setdefault("next_batch", status["first_batch"])
-    if ledger.setdefault("settled_count", 0) == ledger.get("posted_count", 0):
-        ledger["first_attempt_batch"] = status["applied_batch"]
-    ledger["posted_count"] = len(keys)
-    save_ledger(ledger_path, ledger)
+    if "next_batch" not in ledger:
+        ledger["first_batch"] = ledger["next_batch"] = status["first_batch"]
+    checksum = compute_checksum(payments, ledger.setdefault("settled_count", 0))
+    if len(keys) < ledger["settled_count"] or ledger.get("settled_crc32", checksum) != checksum:
+        sys.exit(f"the payments file does not start with the ledger's settled_count={ledger['settled_count']} payments, expected a file that only grows")
+
+    def is_complete():
+        return ledger["settled_count"] == len(keys) and ledger["next_batch"] > status["applied_batch"]
 
     # The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
     with gateway.send_request(f"/v1/stream?from_batch={ledger['next_batch']}") as stream:
-        for start in range(ledger["settled_count"], len(keys), MAX_ENTRY_COUNT):
-            entries = [{"key": key, "data": payments[key].hex()} for key in keys[start : start + MAX_ENTRY_COUNT]]
-            gateway.fetch_json("/v1/entries", {"entries": entries, "first_attempt_batch": ledger["first_attempt_batch"]})
-        is_settled = ledger["settled_count"] >= len(keys)
+        post_payments(gateway, payments, ledger)
+        is_settled, save_time = is_complete(), 0
         while not is_settled:
             line = json.loads(stream.readline())
             if line["type"] == "batch":
                 ledger["next_batch"] = line["batch"] + 1
-                save_ledger(ledger_path, ledger)
-                is_settled = ledger["settled_count"] >= len(keys)
-            else:
+                if ledger["settled_count"] > 0:  # Payments become final in their order, so the ledger has seen each one since the first.
+                    ledger["first_attempt_batch"] = ledger["next_batch"]
+                if (is_settled := is_complete()) or time.monotonic() >= save_time:
+                    save_ledger(ledger_path, ledger | {"settled_crc32": compute_checksum(payments, ledger["settled_count"])})
+                    save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
+            elif line["type"] == "entry":
                 apply_entry(ledger, line)
-                ledger["settled_count"] += line["member"] == status["member"] and line["key"] in payments
+                if line["member"] == status["member"] and ledger["settled_count"] < len(keys) and line["key"] == keys[ledger["settled_count"]]:
+                    if line["data"] != payments[line["key"]].hex():
+                        sys.exit(f"key={line['key']} is final with data={line['data']}, expected {payments[line['key']].hex()}")
+                    ledger.update(settled_count=ledger["settled_count"] + 1, settled_batch=line["batch"], settled_index=line["index"])
 
-    last = gateway.fetch_json(f"/v1/entries?key={keys[-1]}")
-    return gateway.fetch_json(f"/v1/batches/{last['batch']}/entries/{last['index']}/proof?wait=20s")
+    if ledger.get("settled_batch", 0) >= status["first_batch"]:
+        print(json.dumps(gateway.fetch_json(f"/v1/batches/{ledger['settled_batch']}/entries/{ledger['settled_index']}/proof?wait=20s")))
 
 
 def main():
     if len(sys.argv) != 5:
         sys.exit(__doc__)
     token_path, payments_path, ledger_path = map(Path, sys.argv[2:])
+    lock_file = open(f"{ledger_path}.lock", "w")
+    try:
+        fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        sys.exit(f"{lock_file.name}: {error}; expected no other process on this ledger")
     gateway, payments = Gateway(sys.argv[1], token_path.read_text().strip()), read_payments(payments_path)
     while True:
         try:
-            print(json.dumps(settle_payments(gateway, payments, ledger_path)))
-            return
+            return settle_payments(gateway, payments, ledger_path)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             if isinstance(error, urllib.error.HTTPError) and error.code < 500:
-                sys.exit(error.read().decode())
+                sys.exit(f"{error}: {error.read().decode()}")
             print(f"retrying after: {error!r}", file=sys.stderr)
             time.sleep(1)
 
