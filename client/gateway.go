@@ -20,6 +20,12 @@ func (c *Client) NewGateway(gatewayURL, token string) (*Gateway, error) {
 	return (*Gateway)(gateway), err
 }
 
+// WaitForNextBatch returns the batch after the last one in the stream, once the gateway has caught up.
+// Store it with a new entry before the first post, and pass it as the FirstAttemptBatch of every attempt.
+func (g *Gateway) WaitForNextBatch(ctx context.Context) (uint64, error) {
+	return (*client.Gateway)(g).WaitForNextBatch(ctx)
+}
+
 // PostEntries returns the state of each entry once all are on the gateway's disk. It repeats the request, which the keys make
 // idempotent, while the gateway is unreachable or overloaded and ctx lasts. Keep each entry until the stream shows it.
 func (g *Gateway) PostEntries(ctx context.Context, request document.EntriesRequest) ([]document.EntryState, error) {

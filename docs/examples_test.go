@@ -100,12 +100,13 @@ func TestGoExamplesSealBatch(t *testing.T) {
 }
 
 func settleThroughGateway(ctx context.Context, nodes *client.Client, gatewayURL, token string, payment []byte, settleEntries func(uint64, []document.StreamEntry) error) error {
-	const firstUnsettledBatch = 1
+	firstUnsettledBatch := uint64(1)
 	gateway, err := nodes.NewGateway(gatewayURL, token) // the content of the gateway's token file
 	if err != nil {
 		return err
 	}
-	request := document.EntriesRequest{Entries: []document.PostedEntry{{Key: "payment-1", Data: payment}}}
+	// Your stored state has not shown the payment before firstUnsettledBatch, so a retry is recognized or refused.
+	request := document.EntriesRequest{Entries: []document.PostedEntry{{Key: "payment-1", Data: payment}}, FirstAttemptBatch: &firstUnsettledBatch}
 	if _, err := gateway.PostEntries(ctx, request); err != nil {
 		return err
 	}

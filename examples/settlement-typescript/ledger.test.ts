@@ -4,7 +4,7 @@ import { chmod, mkdtemp, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test, type TestContext } from 'node:test';
-import type { Certificate, Client, Seal } from 'laketon-verifier/client';
+import { type Certificate, type Client, NodesError, type Seal } from 'laketon-verifier/client';
 import { Ledger } from './ledger.js';
 
 /** Returns a ledger with files in its directory. It has no seal file, so it needs no client. */
@@ -97,4 +97,16 @@ test('reads entries in an unreadable directory', async (context) => {
     if (isRoot) process.seteuid?.(0);
     await chmod(directory, 0o700);
   }
+});
+
+test('a ledger waits for the handovers that a stored seal needs', async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), 'ledger-'));
+  context.after(() => rm(directory, { recursive: true }));
+  await writeFile(join(directory, 'batch-000000000001.seal.json'), '{}');
+  let requestCount = 0;
+  const nodes = {
+    followHandovers: async () => { if (++requestCount < 2) throw new NodesError(new Map()); },
+    verifySeal: () => Promise.reject(new Error(`requestCount=${requestCount}`)),
+  };
+  await assert.rejects(Ledger.openDirectory(directory, nodes as unknown as Client), /requestCount=2/);
 });

@@ -3,8 +3,9 @@ import { createHash } from 'node:crypto';
 import { createReadStream, openSync } from 'node:fs';
 import { link, mkdir, open, readdir, readFile, realpath, rename, rm, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
+import { setTimeout } from 'node:timers/promises';
 import { flockSync } from 'fs-ext-extra-prebuilt';
-import type { Certificate, Client, Seal } from 'laketon-verifier/client';
+import { type Certificate, type Client, NodesError, type Seal } from 'laketon-verifier/client';
 
 // A batch ends at either limit, so that it is sealed in time whatever the backlog.
 const MAX_BATCH_ENTRY_COUNT = 20_000;
@@ -67,6 +68,22 @@ async function createFile(path: string, value: object): Promise<Buffer> {
   return content;
 }
 
+/** Waits for a node if content does not verify without its handovers. */
+async function verifyStoredSeal(nodes: Client, content: Uint8Array): Promise<Seal> {
+  return nodes.verifySeal(content).catch(async () => {
+    for (;;) {
+      try {
+        await nodes.followHandovers();
+        return nodes.verifySeal(content);
+      } catch (error) {
+        if (!(error instanceof NodesError)) throw error;
+        console.warn(`no handovers for a stored seal: ${error.message}`);
+        await setTimeout(1000);
+      }
+    }
+  });
+}
+
 /**
  * Keeps batch-N.json from before its digest is sealed, and batch-N.seal.json once the outcome is final. An entry is in
  * at most one batch that is open or sealed, so a crash at any point settles none twice and loses none.
@@ -95,7 +112,7 @@ export class Ledger {
     // The names sort by batch, so a void batch releases its entries before a later one takes them.
     for (const name of (await readdir(directory)).sort()) {
       if (/^batch-\d+\.json$/.test(name)) ledger.#takeEntries(await readFile(join(directory, name)));
-      if (/^batch-\d+\.seal\.json$/.test(name)) ledger.#applySeal(await nodes.verifySeal(await readFile(join(directory, name))));
+      if (/^batch-\d+\.seal\.json$/.test(name)) ledger.#applySeal(await verifyStoredSeal(nodes, await readFile(join(directory, name))));
     }
     return ledger;
   }

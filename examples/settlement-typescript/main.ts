@@ -1,4 +1,4 @@
-// One firm's settlement application, with the options and the ledger files of examples/settlement. When its member
+// One firm's settlement application for a network without gateways, with the options and the ledger files of examples/settlement. When its member
 // leads a batch, it cuts the firm's unsettled entries into a file, publishes that file and seals its digest.
 
 import { readFile } from 'node:fs/promises';
@@ -8,7 +8,7 @@ import { Ledger } from './ledger.js';
 
 /** Such an error would make every batch of the member void. */
 function isConfigurationError(error: unknown): boolean {
-  return error instanceof RangeError || (error instanceof ProblemError && ['unauthorized', 'cleartext-token', 'not-leader'].includes(error.code));
+  return error instanceof RangeError || (error instanceof ProblemError && ['unauthorized', 'cleartext-token', 'not-leader', 'invalid-parameter'].includes(error.code));
 }
 
 /** Ends the process if error reports certificates that contradict each other. The ledger survives an exit at any point. */

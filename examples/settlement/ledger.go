@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -94,7 +96,7 @@ func (l *ledger) loadBatch(ctx context.Context, path string, nodes *client.Clien
 	} else if err != nil {
 		return err
 	}
-	seal, err := nodes.VerifySeal(ctx, content)
+	seal, err := verifyStoredSeal(ctx, nodes, content)
 	if err != nil {
 		return fmt.Errorf("%s: %w", sealPath, err)
 	}
@@ -102,6 +104,22 @@ func (l *ledger) loadBatch(ctx context.Context, path string, nodes *client.Clien
 		return fmt.Errorf("%s: batch=%d, expected %d", sealPath, seal.Batch, cut.Batch)
 	}
 	return l.applySeal(seal)
+}
+
+// verifyStoredSeal waits for a node if content does not verify without its handovers.
+func verifyStoredSeal(ctx context.Context, nodes *client.Client, content []byte) (*document.Seal, error) {
+	if seal, err := nodes.VerifySeal(ctx, content); err == nil {
+		return seal, nil
+	}
+	for err := nodes.FollowHandovers(ctx); err != nil; err = nodes.FollowHandovers(ctx) {
+		slog.Warn("no handovers for a stored seal", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(time.Second):
+		}
+	}
+	return nodes.VerifySeal(ctx, content)
 }
 
 func (l *ledger) buildPath(batch uint64, suffix string) string {

@@ -1,13 +1,23 @@
 package main
 
 import (
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/api/apitest"
+	internalclient "laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	internaldocument "laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -90,4 +100,38 @@ func TestBatchLimitFollowsOutcomes(t *testing.T) {
 		}
 		require.NoError(t, ledger.applySeal(seal))
 	}
+}
+
+// transportFunction implements [http.RoundTripper].
+type transportFunction func(*http.Request) (*http.Response, error)
+
+func (sendRequest transportFunction) RoundTrip(request *http.Request) (*http.Response, error) {
+	return sendRequest(request)
+}
+
+func TestStoredSealWaitsForHandovers(t *testing.T) {
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	firstChain, next := network.HandOver(testnet.Edit{}, nil)
+	recording, err := internaldocument.NewCertificate(network.Trust, next.BuildChain(1, nil)[0])
+	require.NoError(t, err)
+	node := apitest.StartNode(t, network, api.Limits{})
+	node.PublishCertificates(firstChain...)
+	nodes, err := internalclient.New(protocol.NewTrustStoreWithVerifier(network.Genesis, network.Trust.GetVerifier(0)), node.URL)
+	require.NoError(t, err)
+	var requestCount atomic.Int64
+	nodes.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
+		if requestCount.Add(1) == 1 {
+			return nil, io.ErrUnexpectedEOF
+		}
+		return http.DefaultTransport.RoundTrip(request)
+	})
+	expected := internaldocument.NewFinalSeal(recording)
+	directory := t.TempDir()
+	for suffix, content := range map[string]any{".json": batchFile{Batch: expected.Batch}, ".seal.json": expected} {
+		require.NoError(t, os.WriteFile((&ledger{directory: directory}).buildPath(expected.Batch, suffix), internaldocument.Encode(content), 0o600))
+	}
+	opened, err := openLedger(t.Context(), directory, (*client.Client)(nodes))
+	require.NoError(t, err)
+	require.NoError(t, opened.lock.Close())
+	require.Empty(t, opened.open)
 }

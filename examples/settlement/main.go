@@ -1,4 +1,4 @@
-// Settlement is one firm's settlement application. When its member leads a batch,
+// Settlement is one firm's settlement application, for a network without gateways. When its member leads a batch,
 // it cuts the firm's unsettled entries into a file, publishes that file and seals its digest.
 // The entries of a void batch go into the next batch that the member leads.
 //
@@ -28,7 +28,7 @@ import (
 )
 
 // configurationProblems would make every batch of the member void.
-var configurationProblems = []document.ProblemType{document.ProblemUnauthorized, document.ProblemCleartextToken, document.ProblemNotLeader}
+var configurationProblems = []document.ProblemType{document.ProblemUnauthorized, document.ProblemCleartextToken, document.ProblemNotLeader, document.ProblemInvalidParameter}
 
 // application settles the entries of one member.
 type application struct {

@@ -42,6 +42,15 @@ type apiCall struct {
 	maxResponseSize    int
 	// timeout, if not 0, replaces the client's.
 	timeout time.Duration
+	// closesConnection keeps later requests off the call's connection, so that a load balancer selects their node again.
+	closesConnection bool
+}
+
+// statusError is a response without a problem document, such as a proxy's.
+type statusError int
+
+func (status statusError) Error() string {
+	return fmt.Sprintf("HTTP status=%d without a problem document, expected a Laketon API", int(status))
 }
 
 // getNodeURL relies on every path of the API starting with /v1/, and on no query containing a slash.
@@ -105,9 +114,13 @@ func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser
 	if call.preference != "" {
 		request.Header.Set("Prefer", call.preference)
 	}
+	request.Close = call.closesConnection || call.token != "" && client.isTokenCallRefused.Load()
 	response, err := client.getHTTPClient().Do(request)
 	if err != nil {
 		return nil, err
+	}
+	if call.token != "" {
+		client.isTokenCallRefused.Store(response.StatusCode == http.StatusServiceUnavailable)
 	}
 	if response.StatusCode == http.StatusOK {
 		if call.responseHeader != nil {
@@ -118,7 +131,10 @@ func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser
 	defer func() { _ = response.Body.Close() }()
 	var problem document.Problem
 	if data, err := readLimited(response.Body, MaxResponseSize); err != nil || json.Unmarshal(data, &problem) != nil || problem.Type == "" {
-		return nil, fmt.Errorf("HTTP status=%d without a problem document, expected a Laketon API", response.StatusCode)
+		return nil, statusError(response.StatusCode)
+	}
+	if call.token != "" && problem.Type == document.ProblemNotVoting {
+		client.closeIdleConnections()
 	}
 	problem.Status = response.StatusCode
 	return nil, &problem

@@ -58,6 +58,8 @@ type Client struct {
 	handoverFetchers map[string]*handoverFetcher
 	// preferredIndex is the index of the node that gave the last valid answer.
 	preferredIndex atomic.Int64
+	// isTokenCallRefused is set while the last call with the token got 503. Behind a load balancer, its connection may lead to a standby.
+	isTokenCallRefused atomic.Bool
 
 	mutex sync.Mutex
 	// demotedUntil is, by URL, the time until which askNodesPrivately asks a node last.
@@ -72,6 +74,8 @@ type Client struct {
 	timelyTime *TimeAnswer
 	// earliest is the last lower bound that GetInterval has returned.
 	earliest time.Time
+	// pace is that of the last certificate of a watch.
+	pace batchPace
 }
 
 // New returns a client that asks nodeURLs, such as "http://127.0.0.1:7001", in

@@ -145,7 +145,11 @@ func (client *Client) RefreshTime(ctx context.Context, onError func(error)) {
 // the certificate's seal, if that batch has certainly opened (its slot less the lead), or if only
 // delayed time answers suggest that it has not. Unless it holds a recent time
 // answer that decides this, it requests one, which takes about a period.
+// While a watch shows that batches take well over a period, that batch is expected at their pace, by the local clock.
 func (client *Client) ConfirmCurrent(ctx context.Context, certificate *document.Certificate) (bool, error) {
+	if client.isCurrentAtSlowPace(certificate) {
+		return true, nil
+	}
 	if isCurrent, isDecided := client.checkCurrent(certificate); isDecided {
 		return isCurrent, nil
 	}

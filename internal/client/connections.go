@@ -28,6 +28,21 @@ func enablePings(original http.RoundTripper) http.RoundTripper {
 	return transport
 }
 
+// enableHTTP1 returns original, or a copy if its transport speaks only unencrypted HTTP/2, which nodes accept and gateways do not.
+func enableHTTP1(original *http.Client) *http.Client {
+	transport, isStandard := original.Transport.(*http.Transport)
+	if !isStandard || transport.Protocols == nil || transport.Protocols.HTTP1() || !transport.Protocols.UnencryptedHTTP2() {
+		return original
+	}
+	transport = transport.Clone()
+	transport.Protocols.SetHTTP1(true)
+	transport.Protocols.SetUnencryptedHTTP2(false)
+	transport.MaxConnsPerHost = 0 // A stream occupies an HTTP/1 connection.
+	enabled := *original
+	enabled.Transport = transport
+	return &enabled
+}
+
 func (client *Client) getHTTPClient() *http.Client {
 	client.prepareHTTPClient.Do(func() {
 		checked := *client.HTTPClient

@@ -10,8 +10,12 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/protocol/document"
 )
+
+// maxPostTimeout limits the doubling of the timeout of a POST. A gateway reads a request for at most this long.
+const maxPostTimeout = 30 * time.Second
 
 // Gateway calls the firm's own gateway, and is safe for concurrent use. Of its answers, only a proof is verified.
 type Gateway struct {
@@ -26,7 +30,7 @@ func (client *Client) NewGateway(gatewayURL, token string) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection.HTTPClient, connection.RequestTimeout = client.HTTPClient, client.RequestTimeout
+	connection.HTTPClient, connection.RequestTimeout = enableHTTP1(client.HTTPClient), client.RequestTimeout
 	connection.Token, connection.AllowsCleartextToken = token, client.AllowsCleartextToken
 	if err := connection.CheckTokenTransport(); err != nil {
 		return nil, err
@@ -56,17 +60,42 @@ func exchangeReport[T any](ctx context.Context, gateway *Gateway, call apiCall) 
 	return report, nil
 }
 
-// retryGatewayCall repeats call until it succeeds, is refused with a status below 500, gets an invalid answer, or ctx ends.
+// isFinalRefusal reports whether err has an HTTP status that a repetition cannot change, from the gateway or from a proxy.
+func isFinalRefusal(err error) bool {
+	if problem, isProblem := errors.AsType[*document.Problem](err); isProblem {
+		return problem.Status < http.StatusInternalServerError
+	}
+	status, hasStatus := errors.AsType[statusError](err)
+	return hasStatus && status < http.StatusInternalServerError && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
+}
+
+// retryGatewayCall repeats call until it succeeds, gets a final refusal or an invalid answer, or ctx ends.
 func retryGatewayCall(ctx context.Context, call func() error) error {
 	for {
 		err := call()
-		if problem, isProblem := errors.AsType[*document.Problem](err); err == nil || errors.Is(err, ErrInvalidAnswer) || isProblem && problem.Status < http.StatusInternalServerError {
+		if err == nil || errors.Is(err, ErrInvalidAnswer) || isFinalRefusal(err) {
 			return err
 		}
 		if sleepUntil(ctx, time.Now().Add(minRetryDelay)) != nil {
 			return errors.Join(ctx.Err(), err)
 		}
 	}
+}
+
+// WaitForNextBatch returns the batch after the last one in the stream, once the gateway has caught up. No entry that is
+// first posted afterwards can be in an earlier one, so it is the FirstAttemptBatch of that entry's every attempt.
+func (gateway *Gateway) WaitForNextBatch(ctx context.Context) (batch uint64, err error) {
+	err = retryGatewayCall(ctx, func() error {
+		status, err := gateway.GetStatus(ctx)
+		if err != nil {
+			return err
+		} else if status.State == document.GatewayCatchingUp {
+			return fmt.Errorf("gateway has state=%s applied_batch=%d", status.State, status.AppliedBatch)
+		}
+		batch = status.AppliedBatch + 1
+		return nil
+	})
+	return batch, err
 }
 
 // PostEntries returns the state of each entry once all are on the gateway's disk. It repeats the request, which the keys make
@@ -76,7 +105,11 @@ func (gateway *Gateway) PostEntries(ctx context.Context, request document.Entrie
 	call.method, call.body = http.MethodPost, document.Encode(&request)
 	var response *document.EntriesResponse
 	if err := retryGatewayCall(ctx, func() (err error) {
-		response, err = exchangeReport[document.EntriesResponse](ctx, gateway, call)
+		if response, err = exchangeReport[document.EntriesResponse](ctx, gateway, call); errors.Is(err, context.DeadlineExceeded) {
+			// On a slow link, the upload itself can exceed the timeout.
+			timeout := gateway.connection.getRequestTimeout()
+			call.timeout = max(timeout, backoff.DoubleDelay(max(call.timeout, timeout), 0, maxPostTimeout))
+		}
 		return err
 	}); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -117,4 +119,75 @@ func TestGetProofRefusesOtherOrAlteredEntry(t *testing.T) {
 		_, err = gateway.GetProof(t.Context(), 1, index, 0)
 		require.ErrorIs(t, err, client.ErrInvalidAnswer)
 	}
+}
+
+func TestPostEntriesStopsAtProxyRefusal(t *testing.T) {
+	gateway := startScriptedGateway(t, scriptedAnswer{"/v1/entries", 502, "<html>"}, scriptedAnswer{"/v1/entries", 429, "<html>"}, scriptedAnswer{"/v1/entries", 413, "<html>"})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := gateway.PostEntries(ctx, document.EntriesRequest{})
+	require.ErrorContains(t, err, "status=413")
+	require.NoError(t, ctx.Err())
+}
+
+func TestPostEntriesExtendsTimeoutForSlowUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
+			return answerAfter(request, 12*time.Second, &document.EntriesResponse{})
+		}, "own.invalid")
+		nodes.AllowsCleartextToken, nodes.RequestTimeout = true, 5*time.Second
+		gateway, err := nodes.NewGateway("http://gateway.invalid", "secret")
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = gateway.PostEntries(ctx, document.EntriesRequest{})
+		require.NoError(t, err)
+	})
+}
+
+func TestGatewayCallsWorkWithUnencryptedHTTP2Transport(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, "{}") }))
+	defer server.Close()
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	nodes := newClient(t, server.URL)
+	nodes.HTTPClient.Transport = &http.Transport{Protocols: &protocols}
+	gateway, err := nodes.NewGateway(server.URL, "secret")
+	require.NoError(t, err)
+	_, err = gateway.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.False(t, protocols.HTTP1(), "the nodes' transport must not change")
+}
+
+// The server stands for a TCP load balancer whose first connection leads to a standby.
+func TestSignForGatewayLeavesConnectionToStandby(t *testing.T) {
+	for _, usesHTTP2 := range []bool{false, true} {
+		var standbyAddress atomic.Pointer[string]
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if standbyAddress.CompareAndSwap(nil, &request.RemoteAddr); *standbyAddress.Load() == request.RemoteAddr {
+				response.WriteHeader(http.StatusServiceUnavailable)
+				_, _ = response.Write(encodeProblem(document.ProblemNotVoting))
+			} else {
+				response.WriteHeader(http.StatusTeapot)
+			}
+		}))
+		server.EnableHTTP2 = usesHTTP2
+		server.StartTLS()
+		nodes := newClient(t, server.URL)
+		nodes.HTTPClient, nodes.Token = server.Client(), "secret"
+		var err error
+		for range 3 {
+			_, err = nodes.SignForGateway(t.Context(), protocol.GatewayRun, 1, protocol.Hash{})
+		}
+		server.Close()
+		require.ErrorContains(t, err, "status=418", "usesHTTP2=%t", usesHTTP2)
+	}
+}
+
+func TestWaitForNextBatchIgnoresGatewayThatCatchesUp(t *testing.T) {
+	gateway := startScriptedGateway(t,
+		scriptedAnswer{"/v1/status", 200, `{"state":"catching-up","applied_batch":0}`}, scriptedAnswer{"/v1/status", 200, `{"state":"ready","applied_batch":7}`})
+	batch, err := gateway.WaitForNextBatch(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 8, batch)
 }

@@ -95,6 +95,8 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 	nodeCount := len(client.nodeURLs)
 	retryDelay, failureCount := minRetryDelay, 0
 	var permanentFailures []error
+	// hasFailed marks the nodes whose streams have ended since the last delivery.
+	hasFailed := make([]bool, nodeCount)
 	for index := int(client.preferredIndex.Load()); ; index = (index + 1) % nodeCount {
 		previousBatch := state.nextBatch
 		err := client.wrapNodeError(index, state.readStream(ctx, client.nodeURLs[index]))
@@ -103,7 +105,9 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 		}
 		if state.nextBatch != previousBatch {
 			retryDelay, failureCount, permanentFailures = minRetryDelay, 0, nil
+			clear(hasFailed)
 		}
+		hasFailed[index] = true
 		if !isPermanent(err) {
 			permanentFailures = nil
 		} else if permanentFailures = append(permanentFailures, err); len(permanentFailures) == nodeCount {
@@ -113,7 +117,11 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 			options.OnRetry(err)
 		}
 		if later, isLater := errors.AsType[*laterBatchError](err); isLater {
-			index = later.nodeIndex - 1
+			client.closeIdleConnections() // Behind a load balancer, they may lead to the stale node.
+			// A node can present a batch and withhold its stream. Another jump to it would skip the nodes in between without end.
+			if !hasFailed[later.nodeIndex] {
+				index = later.nodeIndex - 1
+			}
 		}
 		if errors.Is(err, errFailback) {
 			client.preferredIndex.Store(0)
@@ -146,6 +154,7 @@ type watchState struct {
 	// isReportedStale is the last status that onStatus received.
 	isReportedStale bool
 	failback        failbackCounter
+	paceMeter       paceMeter
 	// fatalErr ends the watch.
 	fatalErr error
 }
@@ -191,6 +200,7 @@ func (state *watchState) deliverCertificate(ctx context.Context, nodeURL string,
 		return state.fatalErr
 	}
 	state.parent, state.nextBatch = certificate, certificate.Batch+1
+	state.client.recordPace(state.paceMeter.measurePace(certificate))
 	for _, round := range document.ListLeaderlessRounds(certificate) {
 		if err := state.deliverEvent(Event{Leaderless: round, ReceivedAt: receivedAt}); err != nil {
 			return err

@@ -10,7 +10,7 @@ import (
 )
 
 // An outage of a watch begins when the selected stream reports that its node is stale. The stream then stays open beyond the
-// stall timeout, and the other nodes are polled. The report is unsigned, so it never reduces the lag:
+// stall timeout, and the nodes are polled. The report is unsigned, so it never reduces the lag:
 // only certificates that bring the lag below the stall timeout end the outage.
 
 const (
@@ -67,10 +67,8 @@ func (state *watchState) reportStatus(status document.StreamStatus) {
 
 func (attempt *watchAttempt) startOutage(ctx context.Context) {
 	ctx, attempt.stopOutagePolls = context.WithCancel(ctx)
-	for index, nodeURL := range attempt.client.nodeURLs {
-		if nodeURL != attempt.selected.nodeURL {
-			attempt.readers.Go(func() { attempt.pollLatestBatch(ctx, index) })
-		}
+	for index := range attempt.client.nodeURLs {
+		attempt.readers.Go(func() { attempt.pollLatestBatch(ctx, index) })
 	}
 }
 
@@ -83,15 +81,22 @@ func (attempt *watchAttempt) endOutage() {
 
 // pollLatestBatch sends each verified latest batch of the node at nodeIndex to attempt.polledBatches, until ctx ends.
 func (attempt *watchAttempt) pollLatestBatch(ctx context.Context, nodeIndex int) {
-	client := attempt.client
+	client, nodeURL := attempt.client, attempt.client.nodeURLs[nodeIndex]
+	// Another node may be stale too, and still have later batches.
+	call, pendingBatchCount := newGetCall(nodeURL+"/v1/batches/latest?allow_stale=true"), uint64(0)
+	if nodeURL == attempt.selected.nodeURL {
+		// A load balancer may route a new connection to another node. If it is the same one, its stream is about to deliver the batch.
+		call, pendingBatchCount = newGetCall(nodeURL+"/v1/batches/latest"), 1
+		call.closesConnection = true
+	}
 	for pollAt := time.Now(); sleepUntil(ctx, pollAt) == nil; {
 		pollAt = time.Now().Add(client.computeTimeout(attempt.stallTimeout) / outagePollCount)
-		certificate, err := client.fetchLatestBatch(startNodeWait(ctx), client.nodeURLs[nodeIndex])
+		certificate, err := exchangeDocument(startNodeWait(ctx), client, call, document.VerifyCertificate)
 		if err != nil {
 			continue
 		}
 		select {
-		case attempt.polledBatches <- &laterBatchError{nodeIndex, certificate.Batch}:
+		case attempt.polledBatches <- &laterBatchError{nodeIndex, certificate.Batch - pendingBatchCount}:
 		case <-ctx.Done():
 		}
 	}

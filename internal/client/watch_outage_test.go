@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/sse"
 )
@@ -153,4 +155,99 @@ func TestStatusEventsDoNotExcuseSlowDelivery(t *testing.T) {
 		}}, 8)
 		assert.LessOrEqual(t, time.Since(startedAt), 4*time.Second, actual)
 	})
+}
+
+// keepStale reports until the end of request that the node is stale.
+func keepStale(request *http.Request, sendEvent func(string, any)) {
+	for request.Context().Err() == nil {
+		sendEvent(document.EventStatus, document.StreamStatus{})
+		waitForAnswerDelay(request, time.Second)
+	}
+}
+
+// Only the second node streams the batches. The third presents them first, and sends no event.
+func TestWatchReachesNodeBetweenStaleAndSilentOnes(t *testing.T) {
+	certificates := renderChain(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		traceWatch(t, scriptedTransport{func(request *http.Request) (int, []byte) {
+			if request.Host == "third.invalid" {
+				return http.StatusOK, document.Encode(certificates[0])
+			}
+			return refuseAsStale(request)
+		}, func(request *http.Request, sendEvent func(string, any)) {
+			switch request.Host {
+			case "own.invalid":
+				keepStale(request, sendEvent)
+			case "second.invalid":
+				sendEvent(document.EventCertificate, certificates[0])
+			}
+		}}, 1)
+	})
+}
+
+func TestWatchTakesLaterBatchFromStalePartner(t *testing.T) {
+	certificates := renderChain(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		traceWatch(t, scriptedTransport{func(request *http.Request) (int, []byte) {
+			if request.Host == "second.invalid" && request.URL.Query().Get("allow_stale") == "true" {
+				return http.StatusOK, document.Encode(certificates[0])
+			}
+			return refuseAsStale(request)
+		}, func(request *http.Request, sendEvent func(string, any)) {
+			if request.Host == "second.invalid" {
+				sendEvent(document.EventCertificate, certificates[0])
+			}
+			keepStale(request, sendEvent)
+		}}, 1)
+	})
+}
+
+// The only URL is a load balancer, which routes every request after the first stream to a current node.
+func TestWatchFollowsLoadBalancerFromStaleNode(t *testing.T) {
+	certificates := renderChain(t, 2)
+	synctest.Test(t, func(t *testing.T) {
+		var isRerouted atomic.Bool
+		nodes := newMemoryClient(t, network, nil, "own.invalid")
+		nodes.HTTPClient.Transport = scriptedTransport{func(*http.Request) (int, []byte) {
+			return http.StatusOK, document.Encode(certificates[1])
+		}, func(request *http.Request, sendEvent func(string, any)) {
+			if isRerouted.Swap(true) {
+				sendEvent(document.EventCertificate, certificates[0])
+			}
+			keepStale(request, sendEvent)
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, nodes.Watch(ctx, client.WatchOptions{FromBatch: 1}, func(client.Event) error { return errFinished }), errFinished)
+	})
+}
+
+// No time request succeeds. Each certificate arrives one interval after its time, and the last is checked after a further delay.
+func TestConfirmCurrentFollowsSlowPace(t *testing.T) {
+	const interval, batchCount = 3 * outagePeriod, 4
+	var certificates []*document.Certificate
+	for _, certificate := range network.BuildChain(batchCount, func(header *protocol.Header) { header.TimeUnixMillis += (interval - outagePeriod).Milliseconds() }) {
+		certificates = append(certificates, renderCertificate(t, network, certificate))
+	}
+	for delay, expected := range map[time.Duration]bool{0: true, 3 * interval: false} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(time.UnixMilli(certificates[0].TimeUnixMillis)))
+			nodes := newMemoryClient(t, network, nil, "own.invalid")
+			nodes.HTTPClient.Transport = scriptedTransport{refuseAsStale, func(request *http.Request, sendEvent func(string, any)) {
+				for _, certificate := range certificates {
+					waitForAnswerDelay(request, interval)
+					sendEvent(document.EventCertificate, certificate)
+				}
+			}}
+			require.ErrorIs(t, nodes.Watch(t.Context(), client.WatchOptions{FromBatch: 1}, func(event client.Event) error {
+				if event.Certificate.Batch < batchCount {
+					return nil
+				}
+				return errFinished
+			}), errFinished)
+			time.Sleep(delay)
+			actual, _ := nodes.ConfirmCurrent(t.Context(), certificates[batchCount-1])
+			require.Equal(t, expected, actual, "delay=%s", delay)
+		})
+	}
 }

@@ -1,11 +1,13 @@
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
+import { getEventListeners } from 'node:events';
 import { type Mock, test, type TestContext } from 'node:test';
 import { setFlagsFromString } from 'node:v8';
 import { runInNewContext } from 'node:vm';
+import { PaceMeter } from '../src/client/clock.js';
 import { TimeoutError } from '../src/client/errors.js';
 import { NodePool } from '../src/client/node-pool.js';
-import type { NodeSession } from '../src/client/node.js';
+import { Deadline, type NodeSession } from '../src/client/node.js';
 import { watchBatches } from '../src/client/watch.js';
 import { loadStores, readSample, SAMPLE_DIRECTORY } from './support.js';
 
@@ -177,4 +179,52 @@ test('a partner that names an unknown member set does not delay the first node',
     break;
   }
   assert.equal(hasFetchTimedOut, false);
+});
+
+/** Returns once a watch delivers batch 1, which only the streams that hasBatch selects carry. The first node's others report that it is stale. */
+async function watchStaleNode(context: TestContext, urls: [string, ...string[]], hasBatch: (url: string) => boolean, presentsBatch: (url: string, query: string) => boolean) {
+  const pool = new NodePool(store, urls, {});
+  const network = simulateNetwork(context, pool, 0, () => Infinity);
+  context.mock.method(pool, 'recordSeenBatch', () => {});
+  context.mock.method(pool, 'fetchLatestBatch', async ({ remote }: NodeSession, query = '') => ({ batch: presentsBatch(remote.url, query) ? 2 : 0 }));
+  (fetch as Mock<typeof fetch>).mock.mockImplementation(async (input) => new Response(new ReadableStream({
+    start(controller) {
+      const url = String(input);
+      if (hasBatch(url)) return controller.enqueue(Buffer.from('event: certificate\ndata: 1\n\n'));
+      for (let delayMillis = 0; url.startsWith(OWN_URL) && delayMillis < 30_000; delayMillis += 1000) {
+        setTimeout(() => controller.enqueue(Buffer.from('event: status\ndata: {"current":false,"batch":0}\n\n')), delayMillis);
+      }
+    },
+  })));
+  const events = watchBatches(pool, { fromBatch: 1, onRetry: () => assert.ok(network.now < 20_000, 'the watch has not reached the node with the batch') });
+  await events.next();
+  await events.return(undefined as never);
+}
+
+test('a watch reaches the node between a stale and a silent one', (context) =>
+  watchStaleNode(context, [OWN_URL, 'http://second.invalid', 'http://third.invalid'], (url) => url.includes('second'), (url) => url.includes('third')));
+
+test('a watch takes a later batch from a stale partner', (context) =>
+  watchStaleNode(context, [OWN_URL, 'http://second.invalid'], (url) => url.includes('second'), (_, query) => query === '?allow_stale=true'));
+
+test('a watch follows a load balancer from a stale node', (context) => {
+  let streamCount = 0;
+  return watchStaleNode(context, [OWN_URL], () => ++streamCount > 1, () => true);
+});
+
+test('a pace is the median interval, so one outage does not lower it', () => {
+  const meter = new PaceMeter();
+  const intervals = [0, 500, 60_000, 60_500, 62_000, 63_500, 65_000].map((time, index) => (meter.recordCertificate(index + 1, time), meter.computeInterval(index + 1)));
+  assert.deepEqual(intervals, [0, 0, 500, 500, 1500, 1500, 1500]);
+  assert.equal(meter.computeInterval(8), 0);
+});
+
+test('a released deadline leaves no listener on its parent, also after a collection', async () => {
+  setFlagsFromString('--expose-gc');
+  const { signal } = new AbortController();
+  const deadline = new Deadline(signal);
+  await new Promise(setImmediate);
+  runInNewContext('gc')();
+  deadline.releaseResources();
+  assert.equal(getEventListeners(signal, 'abort').length, 0);
 });

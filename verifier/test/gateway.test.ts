@@ -71,3 +71,24 @@ test('getProof refuses the proof of another entry', async (context) => {
   assert.equal((await gateway.getProof(1, 2)).key, 'payment-2');
   await assert.rejects(gateway.getProof(1, 3), InvalidAnswerError);
 });
+
+test('postEntries stops at a final refusal of a proxy', async (context) => {
+  const { gateway } = await startScriptedGateway(context, [502, '<html>'], [429, '<html>'], [413, '<html>']);
+  await assert.rejects(gateway.postEntries([]), { status: 413 });
+});
+
+test('waitForNextBatch ignores a gateway that catches up', async (context) => {
+  const { gateway } = await startScriptedGateway(context, [200, '{"state":"catching-up","applied_batch":0}'], [200, '{"state":"ready","applied_batch":7}']);
+  assert.equal(await gateway.waitForNextBatch(), 8);
+});
+
+test('an aborted post names its last refusal, and asks for new connections after a 503', async (context) => {
+  const [controller, connectionHeaders] = [new AbortController(), new Array<string | null>()];
+  context.mock.method(globalThis, 'fetch', async (_: string, { headers }: RequestInit) => {
+    if (connectionHeaders.push(new Headers(headers).get('connection')) === 2) controller.abort();
+    return new Response('{"type":"urn:laketon:problem:superseded"}', { status: 503 });
+  });
+  const gateway = new Client(store, ['http://localhost'], { signal: controller.signal }).openGateway('http://localhost', 'secret');
+  await assert.rejects(gateway.postEntries([]), (error: Error) => error.name === 'AbortError' && String(error.cause).includes('superseded'));
+  assert.deepEqual(connectionHeaders, [null, 'close']);
+});

@@ -84,16 +84,16 @@ func (a *Application) runConnection(ctx context.Context) error {
 			return err
 		}
 		defer func() { _ = stream.Close() }()
-		firstNumber := a.shownCount
-		group.Go(func() error { return a.postEntries(ctx, firstNumber) })
+		firstNumber, firstAttemptBatch := a.shownCount, a.nextBatch // No earlier batch has an entry that is not shown.
+		group.Go(func() error { return a.postEntries(ctx, firstNumber, firstAttemptBatch) })
 		return a.recordStream(stream)
 	})
 	return group.Wait()
 }
 
-func (a *Application) postEntries(ctx context.Context, number int) error {
+func (a *Application) postEntries(ctx context.Context, number int, firstAttemptBatch uint64) error {
 	for channels.WaitForDelay(ctx, recordedPostInterval) {
-		var request document.EntriesRequest
+		request := document.EntriesRequest{FirstAttemptBatch: &firstAttemptBatch}
 		for end := min(int(a.Rate*time.Since(a.Start).Seconds()), number+document.MaxEntryCount); number < end; number++ {
 			request.Entries = append(request.Entries, a.buildEntry(number))
 		}

@@ -2,6 +2,7 @@ package entryload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/client"
@@ -35,6 +37,8 @@ type firm struct {
 	latencies []time.Duration
 	lastEntry document.StreamEntry
 	batches   []streamedBatch
+	// firstAttemptBatch is the last batch that the stream has shown, or nil.
+	firstAttemptBatch atomic.Pointer[uint64]
 }
 
 type streamedBatch struct {
@@ -65,7 +69,7 @@ func (f *firm) postEntries(ctx context.Context) error {
 		if err := devnet.SleepFor(ctx, max(earliest, f.getDueOffset(index))-time.Since(f.run.startedAt)); err != nil {
 			return err
 		}
-		var request document.EntriesRequest
+		request := document.EntriesRequest{FirstAttemptBatch: cmp.Or(f.firstAttemptBatch.Load(), &f.run.firstBatch)}
 		offset := time.Since(f.run.startedAt)
 		for end := min(max(index+1, f.countDueEntries(offset)), f.entryCount, index+maxCount); index < end; index++ {
 			request.Entries = append(request.Entries, f.buildEntry(index))
@@ -109,6 +113,7 @@ func (f *firm) recordBatch(line []byte, linesHash uint64) error {
 		return fmt.Errorf("batch=%d, expected %d", batch.Batch, f.getNextBatch())
 	}
 	f.batches = append(f.batches, batch)
+	f.firstAttemptBatch.Store(&batch.Batch)
 	return nil
 }
 

@@ -61,3 +61,23 @@ export class LocalClock {
     return { earliestUnixMillis, latestUnixMillis: Math.max(earliestUnixMillis, Math.ceil(time + maxError + 1 + getMaxAge() * (1 + MAX_DRIFT))) };
   }
 }
+
+/** The number of intervals of which a pace is the median, so that one outage does not lower it. */
+const PACE_INTERVAL_COUNT = 3;
+
+/** Measures the certified time between the last consecutive batches of a watch. */
+export class PaceMeter {
+  #batch = 0;
+  #timesUnixMillis: number[] = [];
+
+  recordCertificate(batch: number, timeUnixMillis: number): void {
+    this.#timesUnixMillis = [...(batch === this.#batch + 1 ? this.#timesUnixMillis.slice(-PACE_INTERVAL_COUNT) : []), timeUnixMillis];
+    this.#batch = batch;
+  }
+
+  /** Returns 0 for a batch that no watch has reached. An interval that is not yet known counts as 0. */
+  computeInterval(batch: number): number {
+    const intervals = this.#timesUnixMillis.slice(1).map((time, index) => time - (this.#timesUnixMillis[index] ?? time));
+    return batch <= this.#batch ? intervals.sort((a, b) => b - a)[(PACE_INTERVAL_COUNT - 1) / 2] ?? 0 : 0;
+  }
+}

@@ -14,6 +14,13 @@ export class ProblemError extends Error {
   }
 }
 
+/** A response without a problem document, such as a proxy's. */
+export class StatusError extends Error {
+  constructor(readonly status: number) {
+    super(`HTTP status=${status} without a problem document, expected a Laketon API`);
+  }
+}
+
 /** Every node has failed. errors holds the failure of each. */
 export class NodesError extends AggregateError {
   constructor(failures: ReadonlyMap<{ readonly url: string }, unknown>) {

@@ -1,11 +1,15 @@
 import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import type { EntryProof } from './documents.js';
-import { InvalidAnswerError, ProblemError } from './errors.js';
+import { InvalidAnswerError, ProblemError, StatusError, TimeoutError } from './errors.js';
 import { type NodePool, requireAnswer } from './node-pool.js';
 import { type ApiRequest, Deadline, MAX_RESPONSE_SIZE, readChunks, type RemoteNode, sleepFor } from './node.js';
 import { MIN_RETRY_DELAY_MILLIS } from './watch.js';
 
 const MAX_ENTRIES_RESPONSE_SIZE = 8 << 20;
+/** It limits the doubling of the timeout of a POST. A gateway reads a request for at most this long. */
+const MAX_POST_TIMEOUT_MILLIS = 30_000;
+/** A proxy's statuses for a timeout and a rate limit. */
+const TRANSIENT_STATUSES = [408, 429];
 
 export interface PostedEntry {
   /** 1 to 64 printable ASCII characters that identify the entry within its firm. */
@@ -63,19 +67,38 @@ export class Gateway {
   }
 
   /**
+   * Returns the batch after the last one in the stream, once the gateway has caught up.
+   * Store it with a new entry before the first post, and pass it as the firstAttemptBatch of every attempt.
+   */
+  async waitForNextBatch(): Promise<number> {
+    for (let failure; ;) {
+      try {
+        const { state, applied_batch: appliedBatch } = await this.getStatus();
+        if (state === 'catching-up') throw new Error(`gateway has state=${state} applied_batch=${appliedBatch}`);
+        return appliedBatch + 1;
+      } catch (error) {
+        failure = await this.#waitBeforeRetry(error, failure);
+      }
+    }
+  }
+
+  /**
    * Returns the state of each entry once all are on the gateway's disk. It repeats the request, which the keys make idempotent,
-   * while the gateway is unreachable or overloaded. firstAttemptBatch is applied_batch from before any of entries was first posted.
+   * while the gateway is unreachable or overloaded. firstAttemptBatch is from before any of entries was first posted.
    */
   async postEntries(entries: readonly PostedEntry[], firstAttemptBatch?: number): Promise<EntryState[]> {
     const body = { entries: entries.map(({ key, data }) => ({ key, data: bytesToHex(data) })), first_attempt_batch: firstAttemptBatch };
-    for (;;) {
+    for (let failure, extraMillis = 0; ;) {
       try {
-        const answer = await this.#fetchReport<{ entries?: EntryState[] }>('/v1/entries', { method: 'POST', body });
+        const answer = await this.#fetchReport<{ entries?: EntryState[] }>('/v1/entries', { method: 'POST', body }, extraMillis);
         requireAnswer('entries.length', answer.entries?.length, entries.length);
         entries.forEach(({ key }, index) => requireAnswer(`entries[${index}].key`, answer.entries?.[index]?.key, key));
         return answer.entries ?? [];
       } catch (error) {
-        await this.#waitBeforeRetry(error);
+        // On a slow link, the upload itself can exceed the timeout.
+        const timeoutMillis = this.#pool.computeRequestTimeout();
+        if (error instanceof TimeoutError) extraMillis = Math.max(0, Math.min(2 * (timeoutMillis + extraMillis), MAX_POST_TIMEOUT_MILLIS) - timeoutMillis);
+        failure = await this.#waitBeforeRetry(error, failure);
       }
     }
   }
@@ -128,14 +151,23 @@ export class Gateway {
     return this.#pool.openSession(this.#remote).readResponse(path, { ...request, token: this.#token, maxResponseSize: MAX_ENTRIES_RESPONSE_SIZE }, timeoutMillis);
   }
 
-  async #fetchReport<T>(path: string, request: ApiRequest = {}): Promise<T> {
-    return parseAnswer(new TextDecoder().decode(await this.#readResponse(path, request)));
+  async #fetchReport<T>(path: string, request: ApiRequest = {}, extraMillis = 0): Promise<T> {
+    return parseAnswer(new TextDecoder().decode(await this.#readResponse(path, request, extraMillis)));
   }
 
-  /** Throws error unless a retry can succeed. */
-  async #waitBeforeRetry(error: unknown): Promise<void> {
-    if (error instanceof InvalidAnswerError || (error instanceof ProblemError && error.status < 500)) throw error;
-    await sleepFor(MIN_RETRY_DELAY_MILLIS, this.#pool.options.signal);
+  /**
+   * Throws error unless a retry can succeed, and otherwise returns it. If the signal ends a call
+   * after a failure, the thrown error has the name of the signal's reason, and that failure as its cause.
+   */
+  async #waitBeforeRetry(error: unknown, previousFailure?: unknown): Promise<unknown> {
+    const { signal } = this.#pool.options;
+    const isRefusal = error instanceof ProblemError || (error instanceof StatusError && !TRANSIENT_STATUSES.includes(error.status));
+    if (error instanceof InvalidAnswerError || (isRefusal && error.status < 500)) throw error;
+    await sleepFor(MIN_RETRY_DELAY_MILLIS, signal).catch((reason) => {
+      const cause = error === reason ? previousFailure : error;
+      throw cause === undefined || !(reason instanceof Error) ? reason : Object.assign(new Error(reason.message, { cause }), { name: reason.name });
+    });
+    return error;
   }
 
   /** Fails if the gateway sends nothing for the request timeout. */

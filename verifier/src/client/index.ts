@@ -16,7 +16,7 @@ import { type NodeSession, parseUnverified, RemoteNode, sleepFor } from './node.
 import type { LeaderlessClaim, StreamStatus } from './outage.js';
 import { type BatchEvent, MIN_RETRY_DELAY_MILLIS, watchBatches, type WatchOptions } from './watch.js';
 
-export { InconsistentHistoryError, InvalidAnswerError, NodesError, ProblemError, TimeoutError } from './errors.js';
+export { InconsistentHistoryError, InvalidAnswerError, NodesError, ProblemError, StatusError, TimeoutError } from './errors.js';
 export type { EntryProof } from './documents.js';
 export type { EntryBatch, EntryState, Gateway, GatewayStatus, PostedEntry, StreamEntry } from './gateway.js';
 export type { BatchEvent, Certificate, Interval, LeaderlessClaim, Receipt, Round, Seal, StreamStatus, WatchOptions };
@@ -220,8 +220,10 @@ export class Client {
    * Tells a current certificate from a replayed one. It returns false if the client has seen the batch that records
    * its seal, if that batch has certainly opened (its slot less the lead), or if only delayed time answers suggest that it has not.
    * Without a recent time that decides this, it requests one.
+   * While a watch shows that batches take well over a period, that batch is expected at their pace, by the local clock.
    */
   async confirmCurrent(certificate: Certificate): Promise<boolean> {
+    if (this.#isCurrentAtSlowPace(certificate)) return true;
     return this.#checkCurrent(certificate) ?? this.getTime().then(() => this.#checkCurrent(certificate) ?? false);
   }
 
@@ -268,6 +270,13 @@ export class Client {
 
   #computeTimeAgeLimit(): number {
     return 4 * this.#pool.computeStampTimeout();
+  }
+
+  /** At a slow pace, a time answer would take longer than the seal window, so the present is the local clock's, which no node controls. */
+  #isCurrentAtSlowPace({ batch, time_unix_ms: timeUnixMillis }: Certificate): boolean {
+    const [{ sealLag, periodMillis }, intervalMillis] = [this.#pool.getParameters(), this.#pool.pace.computeInterval(batch)];
+    const ageMillis = Math.max(Date.now(), this.#clock.computeInterval(this.#computeTimeAgeLimit())?.earliestUnixMillis ?? 0) - timeUnixMillis;
+    return intervalMillis > 1.5 * periodMillis && this.#pool.seen.batch < batch + sealLag && ageMillis >= 0 && ageMillis < (sealLag + 1) * intervalMillis;
   }
 
   /** Returns undefined if a new time answer could show that certificate is current. */

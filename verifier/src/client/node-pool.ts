@@ -5,6 +5,7 @@ import type { Header } from '../protocol/header.js';
 import type { Parameters } from '../protocol/parameters.js';
 import type { TrustedSet } from '../protocol/trust-store.js';
 import { type ExpectedShape, requireAnswerShape } from './answer-shape.js';
+import { PaceMeter } from './clock.js';
 import type { Documents } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, NodesError, TimeoutError } from './errors.js';
 import { type ApiRequest, Deadline, NodeSession, parseUnverified, recordBlockedTime, RemoteNode, sleepFor } from './node.js';
@@ -54,6 +55,7 @@ export class NodePool {
   readonly handovers = new Map<number, object>();
   /** The highest batch of any verified certificate, seal or time answer, and the performance.now() at which it rose. */
   seen = { batch: 0, at: 0 };
+  readonly pace = new PaceMeter();
   #preferredIndex = 0;
   /** The performance.now() until which askNodesPrivately asks a node last. */
   readonly #demotedUntil = new Map<RemoteNode, number>();
@@ -167,8 +169,8 @@ export class NodePool {
     return this.verifyAnswer(type, await this.readResponse(node, path, request), node, shape);
   }
 
-  async fetchLatestBatch(node: NodeSession): Promise<Documents['certificate']> {
-    const { document } = await this.fetchDocument(node, 'certificate', '/v1/batches/latest');
+  async fetchLatestBatch(node: NodeSession, query = '', request?: ApiRequest): Promise<Documents['certificate']> {
+    const { document } = await this.fetchDocument(node, 'certificate', `/v1/batches/latest${query}`, request);
     this.recordSeenBatch(document.batch);
     return document;
   }

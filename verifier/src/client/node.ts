@@ -1,5 +1,5 @@
 import { concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
-import { InvalidAnswerError, ProblemError, TimeoutError } from './errors.js';
+import { InvalidAnswerError, ProblemError, StatusError, TimeoutError } from './errors.js';
 
 export const MAX_RESPONSE_SIZE = 64 << 10;
 
@@ -8,6 +8,8 @@ export interface ApiRequest {
   readonly body?: object;
   readonly token?: string;
   readonly maxResponseSize?: number;
+  /** Keeps later requests off this one's connection, so that a load balancer selects their node again. Browsers ignore it. */
+  readonly closesConnection?: boolean;
 }
 
 /** An abort signal that follows parent, and a timeout that can be restarted. */
@@ -18,7 +20,10 @@ export class Deadline {
 
   constructor(parent: AbortSignal | undefined) {
     parent?.throwIfAborted();
-    parent?.addEventListener('abort', () => this.#controller.abort(parent.reason), { signal: this.signal });
+    const followParent = () => this.#controller.abort(parent?.reason);
+    parent?.addEventListener('abort', followParent);
+    // Node 20 holds the signal option of addEventListener only weakly, so a collection would leave the listener in place.
+    this.signal.addEventListener('abort', () => parent?.removeEventListener('abort', followParent));
   }
 
   startTimer(timeoutMillis: number, message = `no answer within ${timeoutMillis} ms`): void {
@@ -90,6 +95,8 @@ export class RemoteNode {
   /** Whether a request is encrypted or stays on this machine. */
   readonly isConfidential: boolean;
   readonly #basicAuthorization: string | undefined;
+  /** Whether the last request with a token got 503. Behind a load balancer, its connection may lead to a standby. */
+  #isTokenCallRefused = false;
 
   constructor(text: string) {
     const url = URL.canParse(text) ? new URL(text) : undefined;
@@ -103,13 +110,17 @@ export class RemoteNode {
   }
 
   /** Returns a response with status 200. */
-  async sendRequest(path: string, { method = 'GET', body, token }: ApiRequest, signal: AbortSignal): Promise<Response> {
+  async sendRequest(path: string, { method = 'GET', body, token, closesConnection }: ApiRequest, signal: AbortSignal): Promise<Response> {
     const authorization = token ? `Bearer ${token}` : this.#basicAuthorization;
-    const headers = { prefer: 'omit-seals', ...(authorization && { authorization }), ...(body && { 'content-type': 'application/json' }) };
+    const headers = {
+      prefer: 'omit-seals', ...(authorization && { authorization }), ...(body && { 'content-type': 'application/json' }),
+      ...((closesConnection || (token && this.#isTokenCallRefused)) && { connection: 'close' }),
+    };
     const response = await fetch(this.url + path, { method, headers, body: body ? JSON.stringify(body) : null, redirect: 'manual', signal });
+    if (token) this.#isTokenCallRefused = response.status === 503;
     if (response.status === 200) return response;
     const { type, detail } = parseUnverified(await readLimited(response, MAX_RESPONSE_SIZE, signal).catch(() => new Uint8Array()));
-    if (typeof type !== 'string') throw new Error(`HTTP status=${response.status} without a problem document, expected a Laketon API`);
+    if (typeof type !== 'string') throw new StatusError(response.status);
     throw new ProblemError(response.status, type.replace('urn:laketon:problem:', ''), typeof detail === 'string' ? detail : '');
   }
 }

@@ -1,5 +1,5 @@
 // An outage of a watch begins when the selected stream reports that its node is stale. The stream then stays open beyond the
-// stall timeout, and the other nodes are polled. The report is unsigned, so it never reduces the lag:
+// stall timeout, and the nodes are polled. The report is unsigned, so it never reduces the lag:
 // only certificates that bring the lag below the stall timeout end the outage.
 
 import { InvalidAnswerError, TimeoutError } from './errors.js';
@@ -44,16 +44,20 @@ export function parseLeaderlessClaim(content: Uint8Array): LeaderlessClaim | und
   return { round, reason };
 }
 
-/** Polls every node but staleNode until the result is released, and aborts attempt once one has a batch that isUndelivered accepts. */
+/** Polls every node until the result is released, and aborts attempt once one has a batch that isUndelivered accepts. */
 export function startOutagePolls(pool: NodePool, staleNode: RemoteNode, stallTimeoutMillis: number, isUndelivered: (batch: number) => boolean, attempt: Deadline): Deadline {
   const polls = new Deadline(attempt.signal);
   const pollNode = async (node: RemoteNode) => {
     while (!polls.signal.aborted) {
-      const batch = await pool.fetchLatestBatch(new NodeSession(node, polls.signal)).then((latest) => latest.batch, () => undefined);
+      // Another node may be stale too, and still have later batches. For staleNode, a load balancer may route
+      // a new connection to another node. If it is the same one, its stream is about to deliver the latest batch.
+      const [session, isSelected] = [new NodeSession(node, polls.signal), node === staleNode];
+      const batch = await pool.fetchLatestBatch(session, isSelected ? '' : '?allow_stale=true', { closesConnection: isSelected })
+        .then((latest) => latest.batch - Number(isSelected), () => undefined);
       if (batch !== undefined && !polls.signal.aborted && isUndelivered(batch)) attempt.abortWithReason(new LaterBatchError(node, batch));
       await sleepFor(stallTimeoutMillis / POLL_COUNT, polls.signal).catch(() => undefined);
     }
   };
-  for (const node of pool.nodes) if (node !== staleNode) void pollNode(node);
+  for (const node of pool.nodes) void pollNode(node);
   return polls;
 }

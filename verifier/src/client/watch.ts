@@ -217,6 +217,7 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
     lagMillis = parent ? Math.max(0, lagMillis + session.waitedMillis - Number(header.time - parent.time)) : 0;
     [position.parent, position.nextBatch] = [header, nextBatch + 1];
     pool.recordSeenBatch(certificate.batch);
+    pool.pace.recordCertificate(certificate.batch, Number(header.time));
     if (!isSelectedStale) reportStatus(position, options, { current: true, batch: certificate.batch });
     if (!isSelectedStale && lagMillis < computeTimeout()) {
       outagePolls?.releaseResources();
@@ -268,11 +269,14 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
 export async function* watchBatches(pool: NodePool, options: WatchOptions): AsyncGenerator<BatchEvent, never> {
   const position: Position = { nextBatch: options.fromBatch, failback: new FailbackCounter() };
   const permanentFailures = new Map<RemoteNode, unknown>();
+  /** The nodes whose streams have ended since the last delivery. */
+  const failedNodes = new Set<RemoteNode>();
   for (let delayMillis = MIN_RETRY_DELAY_MILLIS; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
     for (let remainingNodes = pool.listNodes(), node; (node = remainingNodes.shift());) {
       try {
         for await (const event of readStream(pool, node, position, options)) {
           permanentFailures.clear();
+          failedNodes.clear();
           delayMillis = MIN_RETRY_DELAY_MILLIS;
           yield event;
         }
@@ -282,7 +286,9 @@ export async function* watchBatches(pool: NodePool, options: WatchOptions): Asyn
         if (!isPermanent(error)) permanentFailures.clear();
         else if (permanentFailures.set(node, error).size === pool.nodes.length) throw new NodesError(permanentFailures);
         options.onRetry?.(new NodesError(new Map([[node, error]])));
-        if (error instanceof LaterBatchError) remainingNodes = pool.listNodes(pool.nodes.indexOf(error.node));
+        failedNodes.add(node);
+        // A node can present a batch and withhold its stream. Another jump to it would skip the nodes in between without end.
+        if (error instanceof LaterBatchError && !failedNodes.has(error.node)) remainingNodes = pool.listNodes(pool.nodes.indexOf(error.node));
         if (error instanceof FailbackError) {
           pool.preferFirstNode();
           remainingNodes = [...pool.nodes];
