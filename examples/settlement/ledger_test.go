@@ -110,8 +110,10 @@ func (sendRequest transportFunction) RoundTrip(request *http.Request) (*http.Res
 }
 
 func TestStoredSealWaitsForHandovers(t *testing.T) {
-	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
-	firstChain, next := network.HandOver(testnet.Edit{}, nil)
+	parameters := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}
+	network := testnet.New(4, 1, parameters)
+	parameters.PeriodMillis = 600
+	firstChain, next := network.HandOver(testnet.Edit{Parameters: &parameters}, nil)
 	recording, err := internaldocument.NewCertificate(network.Trust, next.BuildChain(1, nil)[0])
 	require.NoError(t, err)
 	node := apitest.StartNode(t, network, api.Limits{})
