@@ -4,5 +4,6 @@ Found by a model testing the gateway under load. With 2 GiB of memory and entrie
 
 The limit counted only encoded bytes, and each entry takes about 350 more. The queue now also refuses new keys at 1,048,576 entries.
 The larger queue of an earlier release still opens whole, and answers retries.
+By reading, a request that timed out on a stalled disk also kept its entries in the writer's channel, outside the limit on request bodies. It now releases them (`queue.CanceledRequestLeavesNoEntriesForStalledDisk`).
 
 Cost: an earlier 503 for entries below 256 bytes. Test: `queue.QueueAboveCountLimitOpensWholeAndRefusesOnlyNewKeys`.

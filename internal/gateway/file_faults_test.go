@@ -186,7 +186,11 @@ func (f *faultyFirm) runFault(kind string, isOldest, isRunning bool, changeFile 
 	f.firstAttemptBatch = new(f.getStatus().AppliedBatch + 1)
 	require.Empty(f, f.postNewEntries(1, 30))
 	f.waitForEmptyQueue()
+	if lastBatch := f.getStatus().AppliedBatch; strings.HasPrefix(kind, "batches/") || strings.HasPrefix(kind, "repairs/") {
+		f.waitUntil("the stream is repaired", func() bool { return f.canStream(lastBatch) })
+	}
 	f.checkRetries()
+	require.EqualValues(f, 1, f.getStatus().KeyFloorBatch, "batches/ has every key")
 	return isLossReported
 }
 
@@ -211,8 +215,6 @@ func TestFaultOfEachFileLosesAndRepeatsNoEntrySilently(t *testing.T) {
 					}
 					// A running gateway writes lost entries again, but reads no record that could show it a changed bit.
 					require.Equal(c, changeFile != nil && (!isRunning || name == "damage"), isLossReported)
-					lastBatch := f.getStatus().AppliedBatch
-					c.waitUntil("the stream is repaired", func() bool { return f.canStream(lastBatch) })
 					c.checkStreams()
 				})
 			})

@@ -80,11 +80,20 @@ type keyIndex struct {
 	cursor, lastTag uint64
 	// floorBatch is the batch from which keys is complete.
 	floorBatch uint64
+	// detached holds the keys before each gap, until RestoreKeys or ApplyBatch.
+	detached []keyRun
+}
+
+// keyRun holds consecutive keys, which end before endSequence and are complete from floorBatch.
+type keyRun struct {
+	keys                    []deliveredKey
+	endSequence, floorBatch uint64
 }
 
 // addRecord appends the keys of record. If that starts after a gap, it replaces all earlier keys, and the keys are complete only from its batch.
 func (index *keyIndex) addRecord(record *keyRecord) {
 	if record.firstSequence != index.cursor {
+		index.detached = append(index.detached, keyRun{index.keys, index.cursor, index.floorBatch})
 		index.keys, index.sequences, index.cursor = nil, map[fingerprint]uint64{}, record.firstSequence
 		index.floorBatch = max(index.floorBatch, record.batch)
 	}

@@ -140,6 +140,55 @@ func (queue *Queue) rewritePending(reportKey func(string)) error {
 	return nil
 }
 
+// RestoreKeys fills the gaps of the key log and lowers the key floor, until readDeliveries fails. It precedes the first ApplyBatch.
+// readDeliveries returns the entries of a batch, or none if the member has none there below endSequence.
+func (queue *Queue) RestoreKeys(readDeliveries func(batch, endSequence uint64) ([]entry.Delivery, error)) {
+	queue.keyMutex.Lock()
+	defer queue.keyMutex.Unlock()
+	index := &queue.delivered
+	runs, detached := [][]deliveredKey{index.keys}, index.detached
+	restored := &keyRecord{firstSequence: index.cursor - uint64(len(index.keys)), lastTag: index.lastTag, floorBatch: index.floorBatch}
+	for restored.firstSequence > 0 && index.cursor-restored.firstSequence < uint64(index.maxCount) {
+		var earlier keyRun
+		if last := len(detached) - 1; last >= 0 && detached[last].endSequence == restored.firstSequence {
+			earlier, detached = detached[last], detached[:last]
+		} else if deliveries, err := readDeliveries(restored.floorBatch-1, restored.firstSequence); err != nil {
+			break
+		} else {
+			earlier = queue.selectKeys(restored.floorBatch-1, restored.firstSequence, deliveries)
+		}
+		if earlier.endSequence != restored.firstSequence {
+			break
+		}
+		runs, restored.floorBatch = append(runs, earlier.keys), earlier.floorBatch
+		restored.firstSequence -= uint64(len(earlier.keys))
+	}
+	if len(runs) == 1 {
+		return
+	} else if restored.firstSequence == 0 {
+		restored.floorBatch = 1
+	}
+	slices.Reverse(runs)
+	restored.keys = slices.Concat(runs...)
+	rebuilt := keyIndex{maxCount: index.maxCount, sequences: map[fingerprint]uint64{}, cursor: restored.firstSequence}
+	rebuilt.addRecord(restored)
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.delivered, queue.hasLostKeys = rebuilt, true
+}
+
+// selectKeys returns the member's keys among the deliveries of batch that are below endSequence.
+func (queue *Queue) selectKeys(batch, endSequence uint64, deliveries []entry.Delivery) keyRun {
+	record, run := &keyRecord{batch: batch}, keyRun{endSequence: endSequence, floorBatch: batch}
+	for index, delivery := range deliveries {
+		if delivery.Member == queue.options.Member && delivery.Sequence < endSequence {
+			record.addEntry(delivery.Entry, index)
+			run.keys, run.endSequence = record.keys, delivery.Sequence+1
+		}
+	}
+	return run
+}
+
 // repairKeyLog writes the key log again if that has lost a record. After an interruption it only lacks a tail. The caller holds keyMutex.
 func (queue *Queue) repairKeyLog() error {
 	if loss := queue.keyLog.CheckFiles(); loss != nil {

@@ -1,10 +1,13 @@
 package queue_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -145,4 +148,47 @@ func TestQueueAboveCountLimitOpensWholeAndRefusesOnlyNewKeys(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 		deliverEntries(t, opened, opened.GetSnapshot().Pending[0])
 	}
+}
+
+func TestRestoreKeysReadsOnlyBatchesOfGaps(t *testing.T) {
+	for firstStoredBatch, expectedFloor := range map[uint64]uint64{1: 1, 12: 12, 15: 15} {
+		options := queue.Options{Directory: t.TempDir(), SegmentSize: 1}
+		opened := openQueue(t, options)
+		entries := addTaggedEntries(t, opened, 6)
+		deliverEntries(t, opened, entries...)
+		paths := listSegments(t, options, "keys")
+		require.NoError(t, errors.Join(os.Remove(paths[1]), os.Remove(paths[4])))
+		opened = openQueue(t, options)
+		opened.RestoreKeys(func(batch, _ uint64) ([]entry.Delivery, error) {
+			if require.Contains(t, []uint64{11, 14}, batch); batch < firstStoredBatch {
+				return nil, os.ErrNotExist
+			}
+			return []entry.Delivery{{Sequence: batch - 10, Entry: entries[batch-10]}}, nil
+		})
+		require.NoError(t, opened.ApplyBatch(20, nil))
+		opened = openQueue(t, options)
+		require.Equal(t, expectedFloor, opened.GetSnapshot().KeyFloorBatch)
+		for index, final := range entries {
+			position, isKnown := opened.FindKey(string(final.GetKey()))
+			require.Equal(t, uint64(10+index) >= expectedFloor, isKnown)
+			require.True(t, !isKnown || position.Batch == uint64(10+index))
+		}
+	}
+}
+
+func TestCanceledRequestLeavesNoEntriesForStalledDisk(t *testing.T) {
+	opened, err := queue.Open(queue.Options{Directory: t.TempDir()})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = opened.AddEntries(ctx, []entry.Entry{newEntry("canceled", "")}, nil)
+	require.ErrorIs(t, err, queue.ErrNotSynced)
+	ctx, cancel = context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() { opened.RunWriter(ctx) })
+	expected := addTaggedEntries(t, opened, 1)
+	cancel()
+	writer.Wait()
+	require.Equal(t, expected, opened.GetSnapshot().Pending)
+	require.NoError(t, opened.Close())
 }

@@ -221,7 +221,7 @@ func (queue *Queue) ApplyBatch(batch uint64, deliveries []entry.Delivery) error 
 	for _, final := range delivered {
 		queue.missing.recordDelivery(final.GetTag())
 	}
-	queue.appliedBatch = batch
+	queue.appliedBatch, queue.delivered.detached = batch, nil
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
@@ -30,7 +31,8 @@ var (
 
 // addition is one call of AddEntries. The writer sets positions and err, and then closes done.
 type addition struct {
-	entries           []entry.Entry
+	// entries is nil once the writer has taken it or the caller has returned, so that retries on a stalled disk do not accumulate.
+	entries           atomic.Pointer[[]entry.Entry]
 	firstAttemptBatch *uint64
 	positions         []Position
 	err               error
@@ -47,11 +49,13 @@ type commitGroup struct {
 // AddEntries queues those of entries whose keys are new, and returns the position of each after the sync. It queues all or none.
 // A new key requires firstAttemptBatch to be at least the key floor. It may be nil only while the queue remembers every final key.
 func (queue *Queue) AddEntries(ctx context.Context, entries []entry.Entry, firstAttemptBatch *uint64) ([]Position, error) {
-	added := &addition{entries: entries, firstAttemptBatch: firstAttemptBatch, positions: make([]Position, len(entries)), done: make(chan struct{})}
+	added := &addition{firstAttemptBatch: firstAttemptBatch, positions: make([]Position, len(entries)), done: make(chan struct{})}
+	added.entries.Store(&entries)
 	if !channels.TrySend(queue.additions, added) {
 		return nil, fmt.Errorf("%w: %d requests are waiting for the disk", ErrFull, maxAdditionCount)
 	}
 	if !channels.WaitForSignal(ctx, added.done) {
+		added.entries.Store(nil)
 		return nil, fmt.Errorf("%w: %w", ErrNotSynced, ctx.Err())
 	}
 	return added.positions, added.err
@@ -111,8 +115,11 @@ func (queue *Queue) commitAdditions(additions []*addition) {
 func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	stagedCount := len(group.entries)
-	for index, posted := range added.entries {
+	stagedCount, entries := len(group.entries), added.entries.Swap(nil)
+	if entries == nil {
+		return ErrNotSynced
+	}
+	for index, posted := range *entries {
 		key, hasSameData := posted.GetKey(), true
 		if staged, isStaged := group.byKey[string(key)]; isStaged {
 			hasSameData = bytes.Equal(staged.GetData(), posted.GetData())

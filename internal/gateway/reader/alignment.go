@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -38,7 +40,7 @@ func (reader *Reader) alignQueue(ctx context.Context, state *stream.State) error
 	return nil
 }
 
-// ReplayKeys applies the stored batches to a queue that is behind them, because its key log has lost its end or is an older copy.
+// ReplayKeys gives the queue the keys of the stored batches that its key log lacks, because that is damaged or an older copy.
 // Until it has returned, the queue may list final entries.
 func (reader *Reader) ReplayKeys(ctx context.Context) error {
 	if reader.Batches.GetState() == nil {
@@ -46,6 +48,18 @@ func (reader *Reader) ReplayKeys(ctx context.Context) error {
 	}
 	reader.ReportFailure(core.OperationDisk, reader.Batches.PruneBatches())
 	appliedBatch := reader.Batches.GetAppliedBatch()
+	reader.Queue.RestoreKeys(func(number, endSequence uint64) ([]entry.Delivery, error) {
+		if err := cmp.Or(ctx.Err(), reader.Batches.CheckRetained(number)); err != nil {
+			return nil, err
+		} else if previous, err := reader.ReadState(number - 1); err != nil || previous.Cursors.GetCursor(reader.Member).NextSequence >= endSequence {
+			return nil, err
+		}
+		batch, err := reader.Batches.ReadBatch(number)
+		if err != nil {
+			return nil, err
+		}
+		return batch.Deliveries, nil
+	})
 	hasNewKeys := func(state *stream.State) bool {
 		return state.Cursors.GetCursor(reader.Member).NextSequence > reader.Queue.GetSnapshot().Cursor
 	}
