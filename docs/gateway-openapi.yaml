@@ -154,7 +154,7 @@ components:
       required: [key, status, batch, index]
       properties:
         key: {$ref: "#/components/schemas/Key"}
-        status: {type: string, enum: [pending, final, dropped]}
+        status: {type: string, enum: [pending, final, undecided, dropped]}
         batch: {type: integer, format: int64, nullable: true}
         index: {type: integer, format: int64, nullable: true}
 
@@ -168,7 +168,7 @@ components:
       type: object
       required: [status, total_count, entries]
       properties:
-        status: {type: string, enum: [pending, dropped]}
+        status: {type: string, enum: [pending, undecided, dropped]}
         total_count: {$ref: "#/components/schemas/Number"}
         entries: {type: array, maxItems: 250, items: {$ref: "#/components/schemas/PostedEntry"}}
 

@@ -25,6 +25,7 @@ func (server *Server) AddGatewayRoute(signStatement GatewaySigner) {
 		if err != nil {
 			return err
 		}
+		addLogAttributes(response, "kind", statement.Kind.String(), "batch", statement.Batch, "digest", statement.Digest.String())
 		server.extendWriteDeadline(response, server.getRequestTimeout())
 		// A gateway that abandons its requests must not get further ones into the signer's queue.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), server.getRequestTimeout())
@@ -33,8 +34,8 @@ func (server *Server) AddGatewayRoute(signStatement GatewaySigner) {
 		if err != nil {
 			return explainSigningError(err, server.getView())
 		}
-		// A gateway makes several calls for each batch, so only its refusals are logged.
-		response.(*budgetedResponse).outcome.isAuthorized = false
+		// A gateway signs a run and a shard for each batch. A record is rare, and lets its TLS key act as the member's gateway.
+		response.(*budgetedResponse).outcome.isAuthorized = statement.Kind == protocol.GatewayRecord
 		server.writeJSON(response, encodeLine(&document.GatewaySignature{Signature: signature}))
 		return nil
 	}})

@@ -46,9 +46,11 @@ type firm struct {
 	*cluster
 	member protocol.MemberID
 	config gateway.Config
-	// These are the firstBatch and lastBatch of its fakeNode.
-	firstNodeBatch atomic.Uint64
-	lastNodeBatch  uint64
+	// These are the firstBatch, lastBatch and missedBatch of its fakeNode.
+	firstNodeBatch                 atomic.Uint64
+	lastNodeBatch, missedNodeBatch uint64
+	// nodeDelay is the delay of its fakeNode.
+	nodeDelay atomic.Int64
 	// stopRun is nil while the gateway is down, and exited receives the result of gateway.Run.
 	stopRun context.CancelFunc
 	exited  chan error
@@ -104,7 +106,8 @@ func runCluster(t *testing.T, options clusterOptions, test func(*cluster)) {
 
 func (f *firm) startGateway() {
 	config, node := f.config, f.chain.newNode(f.member)
-	config.Node, node.firstBatch, node.lastBatch = node, &f.firstNodeBatch, f.lastNodeBatch
+	config.Node, node.firstBatch, node.lastBatch, node.missedBatch = node, &f.firstNodeBatch, f.lastNodeBatch, f.missedNodeBatch
+	node.delay = &f.nodeDelay
 	config.APIListener, config.PeerListener = f.network.openListener("api."+config.PeerAddress), f.network.openListener(config.PeerAddress)
 	ctx, cancel := context.WithCancel(f.Context())
 	f.stopRun, f.exited = cancel, make(chan error, 1)

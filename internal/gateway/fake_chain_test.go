@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/lab/testnet"
@@ -18,6 +19,8 @@ import (
 // fakeChain certifies one batch in each period, and applies the node's rules for gateway signatures and seals with real keys.
 type fakeChain struct {
 	latest channels.Watermark
+	// namingDelay is the number of headers of an epoch that precede the one that names the next member set.
+	namingDelay atomic.Uint64
 
 	mutex sync.Mutex
 	// sets[i] holds the keys of member set i, and handovers[i] retires it.
@@ -75,7 +78,7 @@ func (chain *fakeChain) certifyBatch() {
 	header.Batch, header.Round, header.TimeUnixMillis = batch, batch, testnet.StartTimeUnixMillis+int64(batch-1)*parameters.GetPeriod().Milliseconds()+1
 	header.Leader, header.TicketProof = verifier.MemberSet.Members[leaderIndex].ID, set.Keys[leaderIndex].ProveTicket(verifier.BuildTicketInput(header.Seed, batch))
 	header.EpochStart = batch - (batch-1)%uint64(parameters.EpochLength)
-	if number := chain.findSetNumber(batch); number < len(chain.handovers) {
+	if number := chain.findSetNumber(batch); number < len(chain.handovers) && batch >= header.EpochStart+chain.namingDelay.Load() {
 		header.NextMemberSetHash = chain.sets[number+1].Verifier.MemberSetHash
 	}
 	if batch > 1 {
@@ -97,6 +100,10 @@ type fakeNode struct {
 	lastBatch uint64
 	// firstBatch is the first certificate that the node retains.
 	firstBatch *atomic.Uint64
+	// missedBatch, unless it is 0, is a certificate that the node has never received.
+	missedBatch uint64
+	// delay is the time.Duration after which the node passes on a certificate.
+	delay *atomic.Int64
 }
 
 func (chain *fakeChain) newNode(member protocol.MemberID) *fakeNode {
@@ -113,6 +120,10 @@ func (node *fakeNode) WatchCertificates(ctx context.Context, handleCertificate f
 		if err != nil {
 			return err
 		}
+		if batch == node.lastBatch {
+			_, _ = node.GetCertificate(ctx, batch+1) // This adds the handover to the trust store.
+		}
+		channels.WaitForDelay(ctx, time.Duration(node.delay.Load()))
 		handleCertificate(certificate)
 	}
 	return ctx.Err()
@@ -121,6 +132,8 @@ func (node *fakeNode) WatchCertificates(ctx context.Context, handleCertificate f
 func (node *fakeNode) GetCertificate(_ context.Context, batch uint64) (*protocol.LeaderCertificate, error) {
 	if batch < node.firstBatch.Load() {
 		return nil, &document.Problem{Type: document.ProblemBatchPruned}
+	} else if batch == node.missedBatch {
+		return nil, &document.Problem{Type: document.ProblemCatchingUp}
 	}
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
@@ -128,6 +141,9 @@ func (node *fakeNode) GetCertificate(_ context.Context, batch uint64) (*protocol
 		if _, err := node.trust.AddHandover(node.handovers[number]); err != nil {
 			return nil, err
 		}
+	}
+	if batch > uint64(len(node.certificates)) {
+		return nil, errors.New("batch is not certified")
 	}
 	return node.certificates[batch-1], nil
 }

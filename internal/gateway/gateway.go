@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -107,7 +106,7 @@ type gateway struct {
 // Run returns nil once ctx ends, or the error that needs an operator. It outlasts failures of the node, the peers and the disk.
 func Run(ctx context.Context, config Config) (err error) {
 	lifetime, stop := context.WithCancel(ctx)
-	gateway := &gateway{config: config, processID: rand.Uint64(), Services: &core.Services{
+	gateway := &gateway{config: config, Services: &core.Services{
 		UploadBytesPerSecond: cmp.Or(float64(config.MaxUploadMbit)*1e6/8, math.Inf(1)),
 		Chain:                &chain.Chain{Node: config.Node}, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
 	}}
@@ -207,14 +206,18 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	if gateway.Member, err = gateway.Chain.Node.GetMember(ctx); err != nil {
 		return err
 	}
+	gateway.processID = peer.NewProcessID(latest.Number)
 	if record := gateway.identity.record; record != nil && (record.Member != gateway.Member || record.VerifySignature(gateway.Chain.FindVerifier(record.Batch)) == nil) {
 		return nil
 	}
-	record, err := gateway.signRecord(ctx, latest, peer.RoleActive)
+	renewed, err := gateway.signIdentity(ctx, latest, peer.RoleActive)
 	if err != nil {
 		return err
+	} else if err := gateway.storeIdentity(renewed); err != nil {
+		return err
 	}
-	return gateway.storeRecord(record)
+	gateway.identity = renewed
+	return nil
 }
 
 func (gateway *gateway) openStores() (err error) {
@@ -244,11 +247,12 @@ func (gateway *gateway) openStores() (err error) {
 func (gateway *gateway) runRoles(ctx context.Context) error {
 	config, services := &gateway.config, gateway.Services
 	services.Peers = peer.NewNetwork(peer.Options{
-		Trust: config.Node.GetTrustStore(), Member: services.Member, TLSKey: gateway.identity.getTLSKey(), BootstrapAddresses: config.BootstrapAddresses,
-		GetAppliedBatch: services.Batches.GetAppliedBatch, GetRequestTimeout: func() time.Duration { return services.Chain.GetLatest().GetRequestTimeout() },
-		DialContext: config.Testing.DialContext, WrapHandler: config.Testing.WrapHandler, Logger: config.Logger,
+		Trust: config.Node.GetTrustStore(), Member: services.Member, BootstrapAddresses: config.BootstrapAddresses,
+		GetAppliedBatch: services.Batches.GetAppliedBatch, GetLatestBatch: services.Chain.GetLatestNumber,
+		GetRequestTimeout: func() time.Duration { return services.Chain.GetLatest().GetRequestTimeout() },
+		DialContext:       config.Testing.DialContext, WrapHandler: config.Testing.WrapHandler, Logger: config.Logger,
 	})
-	if err := services.Peers.SetRecord(*gateway.identity.record); err != nil {
+	if err := services.Peers.SetRecord(*gateway.identity.record, gateway.identity.getTLSKey()); err != nil {
 		return err
 	}
 	gateway.closers = append(gateway.closers, func() error { services.Peers.CloseConnections(); return nil })
@@ -262,12 +266,14 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	}
 	storer.RegisterHandlers(services, fetcher)
 	services.RegisterGauges()
+	services.AwaitsPredecessor.Store(true)
 	gateway.server.SetStartError(errors.New("reading the final keys from the stored batches"))
 
 	services.Goroutines.Go(func() { services.Peers.ServePeers(ctx, config.PeerListener) })
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
 	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
 	services.Goroutines.Go(func() { gateway.renewRecords(ctx) })
+	services.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
 	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
 	services.Goroutines.Go(func() { services.TrackCongestion(ctx) })

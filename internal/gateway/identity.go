@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -17,7 +16,7 @@ import (
 type identity struct {
 	networkID protocol.Hash
 	tlsSeed   [ed25519.SeedSize]byte
-	// record is nil until the node has signed one. The stored one lets a member that has left, and can sign no more, still serve shards.
+	// record is nil until the node has signed one for tlsSeed. The stored one lets a member that has left, and can sign no more, still reach its peers.
 	record *peer.Record
 }
 
@@ -34,7 +33,7 @@ func loadIdentity(path string, networkID protocol.Hash) (*identity, error) {
 	loaded := &identity{networkID: networkID}
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		_, err = rand.Read(loaded.tlsSeed[:])
+		return loaded, nil
 	} else if err == nil {
 		err = codec.Decode(encoded, loaded)
 	}
@@ -50,13 +49,7 @@ func (identity *identity) getTLSKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(identity.tlsSeed[:])
 }
 
-// storeRecord makes record the one with which the next process starts.
-func (gateway *gateway) storeRecord(record *peer.Record) error {
-	renewed := *gateway.identity
-	renewed.record = record
-	if err := atomicfile.WriteFile(gateway.getPath(identityFileName), codec.Encode(&renewed), 0o600); err != nil {
-		return err
-	}
-	gateway.identity = &renewed
-	return nil
+// storeIdentity makes renewed the identity with which the next process starts.
+func (gateway *gateway) storeIdentity(renewed *identity) error {
+	return atomicfile.WriteFile(gateway.getPath(identityFileName), codec.Encode(renewed), 0o600)
 }

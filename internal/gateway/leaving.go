@@ -3,10 +3,10 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
 )
 
 // watchMembership closes the queue once a header names a member set without the member, and reports what is still pending after its last run.
@@ -33,10 +33,8 @@ func (gateway *gateway) watchMembership(ctx context.Context) {
 // findLastMemberBatch returns the handover that removes the member, or 0 if the header of latest schedules none.
 func (gateway *gateway) findLastMemberBatch(ctx context.Context, latest *chain.Batch) (uint64, error) {
 	if !latest.HasMember(gateway.Member) {
-		for _, handover := range slices.Backward(gateway.Chain.Node.GetTrustStore().ListHandovers()) {
-			if number := handover.Certificate.Header.Batch; number < latest.Number && gateway.Chain.FindVerifier(number).MemberSet.FindMember(gateway.Member) != nil {
-				return number, nil
-			}
+		if handover := entry.FindRemoval(gateway.Chain.Node.GetTrustStore(), gateway.Member); handover != nil {
+			return handover.Certificate.Header.Batch, nil
 		}
 		return 0, nil // The node is behind the member's admission.
 	}

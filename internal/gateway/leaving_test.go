@@ -3,7 +3,9 @@ package gateway_test
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,4 +56,69 @@ func TestEachEntryOfLeavingFirmIsFinalOrListedAsDropped(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEntryOfRunBeforeNamingIsNotReportedAsDropped(t *testing.T) {
+	const handoverBatch = 24
+	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Rotating: []protocol.MemberID{1}}, {Leaving: []protocol.MemberID{4}}}
+	editParameters := func(parameters *protocol.Parameters) { parameters.SealLag, parameters.EpochLength = 8, 8 }
+	// With this seed, the first batch of the last epoch has no early seal.
+	runCluster(t, clusterOptions{memberCount: 5, seed: 1, edits: edits, editParameters: editParameters}, func(c *cluster) {
+		c.chain.namingDelay.Store(1)
+		leaver := c.firms[4]
+		leaver.lastNodeBatch = handoverBatch
+		c.startAndWait(c.firms...)
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch-8))
+		time.Sleep(period / 2)
+		require.Empty(c, leaver.postNewEntries(1, 1))
+		time.Sleep(12 * period)
+		require.Equal(c, leaver.acknowledged, leaver.listDroppedEntries())
+		require.Empty(c, c.firms[0].listFinalKeys(leaver.member))
+	})
+}
+
+func TestFirmRemovedWhileDownLearnsOutcomeOfEachEntry(t *testing.T) {
+	const handoverBatch = 36
+	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch / 2 }
+	runCluster(t, clusterOptions{memberCount: 5, edits: edits, editParameters: editParameters}, func(c *cluster) {
+		leaver := c.firms[4]
+		services, setConnected := leaver.exposeServices(), leaver.interceptDials()
+		leaver.lastNodeBatch = handoverBatch
+		c.startAndWait(c.firms...)
+		require.Empty(c, leaver.postNewEntries(1, 1))
+		c.waitUntil("the first entry is final", func() bool { return leaver.getStatus().PendingCount == 0 })
+		require.Empty(c, leaver.postNewEntries(1, 1))
+		time.Sleep(period)
+		require.Empty(c, leaver.postNewEntries(1, 1))
+		require.Equal(c, 2, leaver.getStatus().PendingCount)
+		leaver.stopGateway()
+		time.Sleep((handoverBatch + 70) * period)
+		require.Equal(c, listKeys(leaver.acknowledged[:2]), c.firms[0].listFinalKeys(leaver.member))
+
+		leaver.missedNodeBatch = 20
+		setConnected(false)
+		leaver.startGateway()
+		time.Sleep(10 * period)
+		var page document.QueuePage
+		require.Empty(c, leaver.callAPI(http.MethodGet, "/v1/queue", nil, &page))
+		require.Equal(c, document.QueuePage{Status: document.EntryUndecided, TotalCount: 2, Entries: leaver.acknowledged[1:]}, page)
+		require.Equal(c, []string{document.EntryFinal, document.EntryUndecided, document.EntryUndecided}, leaver.listEntryStatuses())
+		require.Equal(c, document.ProblemCatchingUp, leaver.callAPI(http.MethodGet, "/v1/entries?key=unknown", nil, nil))
+		require.Equal(c, document.ProblemCatchingUp, leaver.postNewEntries(1, 1))
+
+		setConnected(true)
+		c.waitUntil("the member has left", func() bool { return leaver.getStatus().State == document.GatewayLeft })
+		require.Equal(c, []string{document.EntryFinal, document.EntryFinal, document.EntryDropped}, leaver.listEntryStatuses())
+		require.ErrorContains(c, downloadBatch(services.Load(), handoverBatch+1, time.Second), "the last batch of member 4")
+	})
+}
+
+func (f *firm) listEntryStatuses() (statuses []string) {
+	for _, posted := range f.acknowledged {
+		var state document.EntryState
+		require.Empty(f, f.callAPI(http.MethodGet, "/v1/entries?key="+url.QueryEscape(posted.Key), nil, &state))
+		statuses = append(statuses, state.Status)
+	}
+	return statuses
 }

@@ -3,64 +3,127 @@ package gateway
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/protocol"
 )
 
-// signRecord returns this process's record for batch, signed by the node.
-func (gateway *gateway) signRecord(ctx context.Context, batch *chain.Batch, role peer.Role) (record *peer.Record, err error) {
-	record = &peer.Record{
+// refreshPeriodCount is the timeout, in periods, for the peers' copies of the member's records.
+const refreshPeriodCount = 4
+
+// signIdentity returns an identity with this process's record for batch, signed by the node.
+// Its TLS key is new unless it only extends a record of this process, so a start or a rotation revokes every copy of the identity file.
+func (gateway *gateway) signIdentity(ctx context.Context, batch *chain.Batch, role peer.Role) (renewed *identity, err error) {
+	renewed = new(*gateway.identity)
+	if previous := renewed.record; role == peer.RoleActive || previous.ProcessID != gateway.processID || gateway.hasRotatedSince(previous, batch) {
+		_, _ = rand.Read(renewed.tlsSeed[:]) // It never fails.
+	}
+	record := &peer.Record{
 		Member: gateway.Member, Batch: batch.Number, Role: role, ProcessID: gateway.processID,
-		TLSKey: protocol.PublicKey(gateway.identity.getTLSKey().Public().(ed25519.PublicKey)), Address: gateway.config.PeerAddress,
+		TLSKey: protocol.PublicKey(renewed.getTLSKey().Public().(ed25519.PublicKey)), Address: gateway.config.PeerAddress,
 	}
 	if record.Signature, err = gateway.Chain.SignWithIdentity(ctx, protocol.GatewayRecord, batch.Number, record.ComputeDigest()); err != nil {
 		return nil, err
 	}
-	return record, record.VerifySignature(batch.Verifier)
+	renewed.record = record
+	return renewed, record.VerifySignature(batch.Verifier)
+}
+
+// hasRotatedSince reports whether the member has another identity key in batch than the one that signed record.
+func (gateway *gateway) hasRotatedSince(record *peer.Record, batch *chain.Batch) bool {
+	signer, member := gateway.Chain.FindVerifier(record.Batch).MemberSet.FindMember(gateway.Member), batch.Verifier.MemberSet.FindMember(gateway.Member)
+	return signer == nil || member == nil || signer.KeySequence != member.KeySequence
 }
 
 // renewRecords publishes a record that supersedes those of earlier processes, and keeps it valid until ctx ends.
 // Once it finds the record of a later process, it publishes only secondary records.
 func (gateway *gateway) renewRecords(ctx context.Context) {
 	for batch := range gateway.Chain.IterateLatest(ctx) {
-		active, secondary := gateway.Peers.FindOwnRecords()
+		active := gateway.Peers.FindOwnRecords().Active
+		needsRenewal := active.ProcessID == gateway.processID && batch.HasMember(gateway.Member) && gateway.hasRotatedSince(&active, batch)
+		isRefreshed := (needsRenewal || gateway.Peers.FindEarlierDrainingGateway() != nil) && gateway.refreshRecords(ctx)
+		records, batch := gateway.Peers.FindOwnRecords(), gateway.Chain.GetLatest()
 		// A record before the fence may be that of a process that has stopped.
-		if fenceBatch := gateway.FenceBatch.Load(); active.ProcessID != gateway.processID && fenceBatch > 0 && active.Batch >= fenceBatch && !gateway.IsSuperseded.Swap(true) {
-			gateway.Queue.RefuseNewKeys(fmt.Errorf("%w: its peer_address=%s", core.ErrSuperseded, active.Address))
-			gateway.Logger.Error("a newer gateway of this member has started; this one refuses new entries and delivers its pending ones",
-				"active_peer_address", active.Address, "batch", active.Batch, "pending_count", len(gateway.Queue.GetSnapshot().Pending))
+		if fenceBatch := gateway.FenceBatch.Load(); records.Active.ProcessID != gateway.processID && fenceBatch > 0 && records.Active.Batch >= fenceBatch {
+			gateway.enterSupersededState(ctx, &records.Active)
 		}
-		if role, isDue := gateway.selectRole(batch, active, secondary); isDue && batch.HasMember(gateway.Member) {
+		if role, isDue := gateway.selectRole(batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
 			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, batch, role))
 		}
 	}
 }
 
-// selectRole returns the role of this process, and whether it needs a new record, given the member's newest records.
-func (gateway *gateway) selectRole(batch *chain.Batch, active, secondary *peer.Record) (role peer.Role, isDue bool) {
-	if !gateway.IsSuperseded.Load() {
-		signer, member := gateway.Chain.FindVerifier(active.Batch).MemberSet.FindMember(gateway.Member), batch.Verifier.MemberSet.FindMember(gateway.Member)
-		return peer.RoleActive, active.ProcessID != gateway.processID || signer == nil || member == nil || signer.KeySequence != member.KeySequence
+func (gateway *gateway) refreshRecords(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*gateway.Chain.GetLatest().Parameters.GetPeriod())
+	defer cancel()
+	return gateway.Peers.RefreshOwnRecords(ctx)
+}
+
+// enterSupersededState returns once the queue can no longer grow, so that a record with peer.RoleDrained stays true.
+func (gateway *gateway) enterSupersededState(ctx context.Context, active *peer.Record) {
+	if gateway.IsSuperseded.Swap(true) {
+		return
 	}
-	if role = peer.RoleDrained; len(gateway.Queue.GetSnapshot().Pending) > 0 {
-		role = peer.RoleDraining
+	gateway.Queue.RefuseNewKeys(fmt.Errorf("%w: its peer_address=%s", core.ErrSuperseded, active.Address))
+	_, _ = gateway.Queue.AddEntries(ctx, nil, nil) // This waits for the sync of the entries that were accepted before.
+	gateway.Logger.Error("a newer gateway of this member has started; this one refuses new entries and delivers its pending ones",
+		"active_peer_address", active.Address, "batch", active.Batch, "pending_count", len(gateway.Queue.GetSnapshot().Pending))
+}
+
+// selectRole returns the role of this process, and whether it needs a new record. isRefreshed states that peers have just confirmed records.
+func (gateway *gateway) selectRole(batch *chain.Batch, records peer.OwnRecords, isRefreshed bool) (role peer.Role, isDue bool) {
+	switch role = peer.RoleDrained; {
+	case gateway.IsSuperseded.Load():
+		if len(gateway.Queue.GetSnapshot().Pending) > 0 {
+			role = peer.RoleDraining
+		}
+	case records.Active.ProcessID != gateway.processID:
+		return peer.RoleActive, true
+	case !gateway.hasRotatedSince(&records.Active, batch):
+		return peer.RoleActive, false
+	case isRefreshed:
+		// Any earlier, the renewal could supersede a later gateway that this one has not heard of. Until then, a secondary record lets it ask.
+		return peer.RoleActive, true
 	}
-	if secondary == nil || secondary.ProcessID != gateway.processID {
-		return role, secondary == nil || role == peer.RoleDraining && secondary.Role != role
-	}
-	return role, secondary.Role != role || secondary.Batch+peer.SecondaryBatchCount/2 <= batch.Number
+	secondary := records.FindSecondary(gateway.processID)
+	return role, secondary == nil || secondary.Role != role || secondary.Batch+peer.SecondaryBatchCount/2 <= batch.Number || gateway.hasRotatedSince(secondary, batch)
 }
 
 func (gateway *gateway) publishRecord(ctx context.Context, batch *chain.Batch, role peer.Role) error {
-	record, err := gateway.signRecord(ctx, batch, role)
+	renewed, err := gateway.signIdentity(ctx, batch, role)
 	if err != nil {
 		return err
 	} else if role == peer.RoleActive {
-		gateway.ReportFailure(core.OperationDisk, gateway.storeRecord(record))
+		gateway.ReportFailure(core.OperationDisk, gateway.storeIdentity(renewed))
 	}
-	return gateway.Peers.SetRecord(*record)
+	gateway.identity = renewed
+	return gateway.Peers.SetRecord(*renewed.record, renewed.getTLSKey())
+}
+
+// waitForPredecessor clears AwaitsPredecessor once no earlier gateway of the member takes entries, which those of this one could overtake.
+// A gateway that has not reported that by the timeout counts as stopped.
+func (gateway *gateway) waitForPredecessor(ctx context.Context) {
+	defer gateway.AwaitsPredecessor.Store(false)
+	latest := gateway.Chain.GetLatest()
+	period := latest.Parameters.GetPeriod()
+	// That gateway stops taking entries only once it sees this one's record.
+	for gateway.Peers.FindOwnRecords().Active.ProcessID != gateway.processID && !gateway.IsSuperseded.Load() && ctx.Err() == nil {
+		channels.WaitForDelay(ctx, period/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, latest.GetRequestTimeout()+refreshPeriodCount*period)
+	defer cancel()
+	for ; ctx.Err() == nil && !gateway.IsSuperseded.Load(); channels.WaitForDelay(ctx, period/2) {
+		isRefreshed := gateway.refreshRecords(ctx)
+		if records := gateway.Peers.FindOwnRecords(); isRefreshed && (records.Predecessor == nil || records.FindSecondary(records.Predecessor.ProcessID) != nil) {
+			return
+		}
+	}
+	if records := gateway.Peers.FindOwnRecords(); records.Predecessor != nil && gateway.Lifetime.Err() == nil && !gateway.IsSuperseded.Load() {
+		gateway.Logger.Warn("the member's previous gateway has not reported, so new entries can overtake its pending ones", "previous_peer_address", records.Predecessor.Address)
+	}
 }

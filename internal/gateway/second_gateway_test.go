@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -42,12 +44,6 @@ func (f *firm) listFinalKeys(member protocol.MemberID) (keys []string) {
 	return keys
 }
 
-// hasOnlyFinalPredecessors reports whether the gateway has acknowledged key, and before it only keys in finalKeys.
-func (f *firm) hasOnlyFinalPredecessors(key string, finalKeys []string) bool {
-	index := slices.IndexFunc(f.acknowledged, func(posted document.PostedEntry) bool { return !slices.Contains(finalKeys, posted.Key) })
-	return index >= 0 && f.acknowledged[index].Key == key
-}
-
 func TestTwoGatewaysOfOneFirmLoseAndRepeatNoEntry(t *testing.T) {
 	for seed := range 1 + *historyCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -70,10 +66,11 @@ func TestTwoGatewaysOfOneFirmLoseAndRepeatNoEntry(t *testing.T) {
 				c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
 				actual := c.firms[0].listFinalKeys(first.member)
 				require.Equal(c, slices.Compact(slices.Sorted(slices.Values(listKeys(slices.Concat(first.acknowledged, second.acknowledged))))), slices.Sorted(slices.Values(actual)))
-				for index, key := range actual {
-					require.True(c, first.hasOnlyFinalPredecessors(key, actual[:index]) || second.hasOnlyFinalPredecessors(key, actual[:index]), "key=%s", key)
+				for _, f := range []*firm{first, second} {
+					expected := listKeys(f.acknowledged)
+					require.Equal(c, expected, slices.DeleteFunc(slices.Clone(actual), func(key string) bool { return !slices.Contains(expected, key) }))
+					require.Equal(c, actual, f.listFinalKeys(f.member))
 				}
-				require.Equal(c, [][]string{actual, actual}, [][]string{first.listFinalKeys(first.member), second.listFinalKeys(first.member)})
 				require.Equal(c, document.GatewaySuperseded, first.getStatus().State)
 				require.Equal(c, document.ProblemSuperseded, first.callAPI(http.MethodGet, "/readyz", nil, nil))
 				require.Equal(c, document.ProblemSuperseded, first.postNewEntries(1, 1))
@@ -105,5 +102,87 @@ func TestSupersededGatewayDrainsBesideBusySuccessorAfterPartition(t *testing.T) 
 			return first.getStatus().PendingCount == 0
 		})
 		require.Subset(c, second.listFinalKeys(first.member), listKeys(first.acknowledged))
+	})
+}
+
+// postBacklog posts entries that take eight batches, and returns their keys.
+func (f *firm) postBacklog(prefix string) []string {
+	f.Helper()
+	entries := make([]document.PostedEntry, 120)
+	for index := range entries {
+		entries[index] = document.PostedEntry{Key: fmt.Sprint(prefix, index), Data: make([]byte, entry.MaxDataSize)}
+	}
+	_, problem := f.postEntries(entries...)
+	require.Empty(f, problem)
+	return listKeys(entries)
+}
+
+func TestThreeGatewaysOfOneFirmDeliverInOrderOfAcknowledgement(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		gateways := []*firm{c.firms[1]}
+		c.startAndWait(c.firms...)
+		expected := slices.Concat(gateways[0].postBacklog("a"), gateways[0].postBacklog("b"))
+		for _, prefix := range []string{"c", "d"} {
+			added := gateways[len(gateways)-1].addGateway(c.TempDir())
+			c.startAndWait(added)
+			gateways, expected = append(gateways, added), append(expected, added.postBacklog(prefix)...)
+		}
+		require.NotZero(c, gateways[0].getStatus().PendingCount, "the first gateway must still be draining")
+		for _, f := range gateways {
+			c.waitUntil("the gateway has drained", func() bool { return f.getStatus().PendingCount == 0 })
+		}
+		require.Equal(c, expected, c.firms[0].listFinalKeys(1))
+	})
+}
+
+func TestRestartOfSupersededGatewayLetsOtherOneDrain(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[1]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		expected := slices.Concat(first.postBacklog("a"), first.postBacklog("b"))
+		c.startAndWait(second)
+		first.stopGateway()
+		expected = append(expected, second.postBacklog("c")...)
+		c.startAndWait(first)
+		c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
+		require.ElementsMatch(c, expected, second.listFinalKeys(1))
+		require.Equal(c, document.GatewaySuperseded, second.getStatus().State)
+	})
+}
+
+func TestRotationDoesNotReactivateGatewayThatWasCutOff(t *testing.T) {
+	const handoverBatch = 40
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
+	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}, editParameters: editParameters}, func(c *cluster) {
+		first := c.firms[3]
+		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+		c.startAndWait(c.firms...)
+		setConnected(false)
+		c.startAndWait(second)
+		// The first gateway learns of the handover late, so its record would be the newer one.
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch-1))
+		first.nodeDelay.Store(int64(period / 2))
+		time.Sleep(40 * period)
+		setConnected(true)
+		c.waitUntil("the first gateway is superseded", func() bool { return first.getStatus().State == document.GatewaySuperseded })
+		require.True(c, second.isReady())
+	})
+}
+
+func TestKnownIssueEntryOvertakesThoseOfUnreachableGateway(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[1]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		require.Empty(c, first.postNewEntries(1, 1))
+		first.stopGateway()
+		c.startAndWait(second)
+		_, problem := second.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
+		require.Empty(c, problem)
+		c.waitUntil("the later entry is final", func() bool { return second.getStatus().PendingCount == 0 })
+		c.startAndWait(first)
+		c.waitUntil("the earlier entry is final", func() bool { return first.getStatus().PendingCount == 0 })
+		knownissue.RequireReproduced(t, slices.Equal([]string{"later", first.acknowledged[0].Key}, c.firms[0].listFinalKeys(1)))
 	})
 }

@@ -23,9 +23,10 @@ type (
 
 // The values of EntryState.Status, the further Status of a batch in the stream, and the refusals that only a gateway gives.
 const (
-	EntryPending = document.EntryPending
-	EntryFinal   = document.EntryFinal
-	EntryDropped = document.EntryDropped
+	EntryPending   = document.EntryPending
+	EntryFinal     = document.EntryFinal
+	EntryDropped   = document.EntryDropped
+	EntryUndecided = document.EntryUndecided
 
 	SealInvalid = document.SealInvalid
 

@@ -52,6 +52,18 @@ func (batch *Batch) GetHandoverBatch() uint64 {
 	if batch.Header.NextMemberSetHash == batch.Header.MemberSetHash {
 		return 0
 	}
+	return batch.getEpochEnd()
+}
+
+// GetPossibleHandoverBatch is GetHandoverBatch, but also returns the epoch's last batch while a later header can name a successor.
+func (batch *Batch) GetPossibleHandoverBatch() uint64 {
+	if batch.Verifier.CanNameNextSet(&protocol.Header{Batch: batch.Number + 1, EpochStart: batch.Header.EpochStart}) {
+		return batch.getEpochEnd()
+	}
+	return batch.GetHandoverBatch()
+}
+
+func (batch *Batch) getEpochEnd() uint64 {
 	return batch.Header.EpochStart + uint64(batch.Parameters.EpochLength) - 1
 }
 
@@ -78,7 +90,7 @@ func (batch *Batch) HasMember(member protocol.MemberID) bool {
 // Chain is safe for concurrent use.
 type Chain struct {
 	Node Node
-	// FetchPruned returns a verified certificate that Node no longer retains. It is set before the first call of WaitForBatch.
+	// FetchPruned returns a verified certificate that Node lacks. It is set before the first call of WaitForBatch.
 	FetchPruned func(ctx context.Context, number uint64) (*protocol.LeaderCertificate, error)
 
 	latestNumber channels.Watermark
@@ -160,7 +172,8 @@ func (chain *Chain) WaitForBatch(ctx context.Context, number uint64) (*Batch, er
 		}
 	}
 	certificate, err := chain.Node.GetCertificate(ctx, number)
-	if IsPruned(err) {
+	// The node of a former member stays at its handover, and fetches none of the certificates that it has missed.
+	if latest := chain.GetLatest(); IsPruned(err) || err != nil && latest.Verifier.IsHandover(latest.Header) {
 		certificate, err = chain.FetchPruned(ctx, number)
 	}
 	if err != nil {

@@ -5,17 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
+
+// handoverPollInterval is the time without a certificate after which a watch asks whether the member has been removed.
+const handoverPollInterval = 2 * time.Second
 
 // Node is the firm's own node. Every certificate that it returns has been verified against its trust store.
 type Node interface {
 	GetTrustStore() *protocol.TrustStore
 	GetMember(ctx context.Context) (protocol.MemberID, error)
 	// WatchCertificates passes consecutive certificates to handleCertificate, from the latest one on, until it fails.
+	// It also passes the handover that has removed the member, without the certificates before that.
 	WatchCertificates(ctx context.Context, handleCertificate func(*protocol.LeaderCertificate)) error
 	GetCertificate(ctx context.Context, batch uint64) (*protocol.LeaderCertificate, error)
 	// GetFreshBatch returns a batch that was provably certified after the call began.
@@ -50,17 +59,42 @@ func (node ClientNode) WatchCertificates(ctx context.Context, handleCertificate 
 	if err := errors.Join(err, node.FollowHandovers(ctx)); err != nil {
 		return err
 	}
-	// A watch starts at the next certificate, which the node of a member that has left never receives.
 	trust := node.GetTrustStore()
-	if latest := trust.GetLatestVerifier().MemberSet; member < latest.NextMemberID && latest.Number > 0 && latest.FindMember(member) == nil {
-		handleCertificate(&trust.GetHandover(latest.Number).Certificate)
+	var mutex sync.Mutex
+	publishCertificate := func(certificate *protocol.LeaderCertificate) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		handleCertificate(certificate)
+	}
+	// A watch starts at the next certificate, which the node of a member that has left never receives.
+	publishRemoval := func() bool {
+		handover := entry.FindRemoval(trust, member)
+		if handover != nil {
+			publishCertificate(&handover.Certificate)
+		}
+		return handover != nil
+	}
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var hasProgress atomic.Bool
+	if !publishRemoval() {
+		poller.Go(func() {
+			for channels.WaitForDelay(ctx, handoverPollInterval) {
+				if !hasProgress.Swap(false) && node.FollowHandovers(ctx) == nil && publishRemoval() {
+					return
+				}
+			}
+		})
 	}
 	return node.Watch(ctx, client.WatchOptions{}, func(event client.Event) error {
 		if event.Certificate == nil {
 			return nil
 		}
+		hasProgress.Store(true)
 		certificate, latest := event.Certificate.GetDecoded(), trust.GetLatestVerifier()
-		if handleCertificate(certificate); certificate.Header.MemberSetHash == latest.MemberSetHash && latest.IsHandover(&certificate.Header) {
+		if publishCertificate(certificate); certificate.Header.MemberSetHash == latest.MemberSetHash && latest.IsHandover(&certificate.Header) {
 			_ = node.FollowHandovers(ctx) // A leaver needs the next set to serve joiners. For others, the next certificate repeats this.
 		}
 		return nil

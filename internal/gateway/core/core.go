@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/queue"
 	"laketon.example/laketon/internal/gateway/store"
@@ -62,6 +63,8 @@ type Services struct {
 	FenceBatch atomic.Uint64
 	// IsSuperseded is set, until the process ends, once a later gateway of Member has started.
 	IsSuperseded atomic.Bool
+	// AwaitsPredecessor is set while an earlier gateway of Member may still take entries.
+	AwaitsPredecessor atomic.Bool
 	// RetainingHandoverBatch is the latest scheduled handover that is known to keep Member.
 	RetainingHandoverBatch atomic.Uint64
 	// LastRunBatch is the last batch that can deliver entries of Member, or nil unless that is leaving.
@@ -78,7 +81,7 @@ func (services *Services) GetState() string {
 		return document.GatewayLeft
 	case services.IsSuperseded.Load():
 		return document.GatewaySuperseded
-	case !services.HasPassedFence():
+	case !services.HasPassedFence() || services.AwaitsPredecessor.Load():
 		return document.GatewayCatchingUp
 	case lastRunBatch != nil:
 		return document.GatewayLeaving
@@ -86,6 +89,11 @@ func (services *Services) GetState() string {
 		return document.GatewayCatchingUp
 	}
 	return document.GatewayReady
+}
+
+// IsFormerMember reports whether the handover that removes Member is certified.
+func (services *Services) IsFormerMember() bool {
+	return entry.FindRemoval(services.Chain.Node.GetTrustStore(), services.Member) != nil
 }
 
 // HasPassedFence reports whether the gateway may take and send entries.

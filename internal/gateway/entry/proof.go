@@ -73,3 +73,11 @@ func FindBatchVerifier(trust *protocol.TrustStore, batch uint64) *protocol.Verif
 	retiredCount := sort.Search(len(handovers), func(index int) bool { return handovers[index].Certificate.Header.Batch >= batch })
 	return trust.GetVerifier(firstNumber + uint32(retiredCount))
 }
+
+// FindRemoval returns the handover in trust that has removed member, or nil.
+func FindRemoval(trust *protocol.TrustStore, member protocol.MemberID) *protocol.Handover {
+	if latest := trust.GetLatestVerifier().MemberSet; member >= latest.NextMemberID || latest.FindMember(member) != nil {
+		return nil
+	}
+	return trust.GetHandover(trust.FindLastVerifier(member).MemberSet.Number + 1)
+}

@@ -105,8 +105,10 @@ func (server *Server) queueEntries(ctx context.Context, entries []entry.Entry, f
 
 // getQueuedStatus returns the status of each entry that is in the queue after this call.
 func (server *Server) getQueuedStatus() string {
-	if server.GetState() == document.GatewayLeft {
+	if server.GetState() == document.GatewayLeft && !server.Queue.HasMissingEntries() {
 		return document.EntryDropped
+	} else if server.IsFormerMember() {
+		return document.EntryUndecided
 	}
 	return document.EntryPending
 }
@@ -126,12 +128,12 @@ func (server *Server) getEntry(response http.ResponseWriter, request *http.Reque
 	key := query.Get("key")
 	if err := entry.Validate(key, nil); err != nil {
 		return api.NewProblem(document.ProblemInvalidParameter, "%v", err)
-	} else if err := server.checkQueueDecided(); err != nil {
-		return err
 	}
-	queuedStatus := server.getQueuedStatus()
+	queueErr, queuedStatus := server.checkQueueDecided(), server.getQueuedStatus()
 	position, isKnown := server.Queue.FindKey(key)
-	if !isKnown {
+	if queueErr != nil && (!isKnown || queuedStatus == document.EntryPending) {
+		return queueErr
+	} else if !isKnown {
 		return api.NewProblem(document.ProblemEntryNotFound, "key=%q is neither pending nor final since key_floor_batch=%d", key, server.Queue.GetSnapshot().KeyFloorBatch)
 	}
 	return writeJSON(response, buildEntryState(key, &position, queuedStatus))
@@ -144,10 +146,13 @@ func (server *Server) listQueue(response http.ResponseWriter, request *http.Requ
 	if err == nil && query.Has("offset") {
 		offset, err = api.ParseNumber("offset", query.Get("offset"), 0)
 	}
-	if err := cmp.Or(err, server.checkQueueDecided()); err != nil {
+	if err := cmp.Or(err, server.checkStarted()); err != nil {
 		return err
 	}
 	page := &document.QueuePage{Status: server.getQueuedStatus(), Entries: []document.PostedEntry{}}
+	if err := server.checkQueueDecided(); err != nil && page.Status == document.EntryPending {
+		return err
+	}
 	pending := server.Queue.GetSnapshot().Pending
 	page.TotalCount, pending = len(pending), pending[min(offset, uint64(len(pending))):]
 	for _, queued := range pending[:min(len(pending), document.MaxQueuePageCount)] {

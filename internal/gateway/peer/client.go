@@ -52,7 +52,8 @@ func (pruned *PrunedError) Error() string {
 
 // link is the state that the network keeps for one other member.
 type link struct {
-	transport                        *http.Transport
+	// transport reaches the active gateway, and secondaryTransport the superseded ones.
+	transport, secondaryTransport    *http.Transport
 	outbound                         atomic.Pointer[connection]
 	isConnecting, isReceivingRecords atomic.Bool
 	requestRate, gossipRate          *rate.Limiter
@@ -71,6 +72,8 @@ func (network *Network) getLink(member protocol.MemberID) *link {
 				_ = previous.raw.Close()
 			}
 		})
+		added.secondaryTransport = network.newTransport(&member, func(*connection) {})
+		added.secondaryTransport.IdleConnTimeout = silenceTimeout
 		network.links[member] = added
 	}
 	return network.links[member]
@@ -106,22 +109,51 @@ func (network *Network) newTransport(expectedMember *protocol.MemberID, handleCo
 // CallMember sends a request to the gateway of member, which may be this one, and returns an answer of at most maxAnswerSize bytes.
 // No peer can delay its return beyond the end of ctx.
 func (network *Network) CallMember(ctx context.Context, member protocol.MemberID, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
+	answer, err := network.callActiveGateway(ctx, member, route, batch, body, maxAnswerSize)
+	if err == nil || route != GetShard && route != GetBatch {
+		return answer, err
+	}
+	// A gateway signs shards until it learns that it is superseded, so it can be their member's only holder.
+	for _, secondary := range network.directory.listSecondaries(network.directory.findRecords(member)) {
+		if ctx.Err() == nil && secondary.TLSKey != network.credential.Load().record.TLSKey {
+			if answer, err := network.callAddress(ctx, network.getLink(member).secondaryTransport, secondary.Address, route, batch, body, maxAnswerSize); err == nil {
+				return answer, nil
+			}
+		}
+	}
+	return nil, err
+}
+
+func (network *Network) callActiveGateway(ctx context.Context, member protocol.MemberID, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
 	if member == network.options.Member {
 		request := &Request{Sender: member, Batch: batch, BodySize: len(body), body: bytes.NewReader(body)}
 		defer request.runReleases()
 		return network.handlers[route](ctx, request)
 	}
-	record, link := network.directory.findRecord(recordKey{member: member}), network.getLink(member)
+	record, link := network.directory.findRecords(member).active, network.getLink(member)
 	if record == nil {
 		return nil, fmt.Errorf("%w: member=%d has no known record", ErrUnreachable, member)
 	}
-	if outbound := link.outbound.Load(); outbound != nil && network.directory.authorizeKey(member, outbound.record.TLSKey) != nil {
-		_ = outbound.raw.Close()
-	} else if outbound != nil {
+	network.closeOutdated(link)
+	if outbound := link.outbound.Load(); outbound != nil {
 		outbound.unansweredSince.CompareAndSwap(nil, new(time.Now()))
 		defer outbound.closeIfSilent()
 	}
 	return network.callAddress(ctx, link.transport, record.Address, route, batch, body, maxAnswerSize)
+}
+
+// closeOutdated closes the outbound connection of link if either end has replaced its TLS key, or the active gateway has moved.
+func (network *Network) closeOutdated(link *link) {
+	outbound := link.outbound.Load()
+	if outbound == nil {
+		return
+	}
+	active := network.directory.findRecords(outbound.record.Member).active
+	if outbound.ownKey != network.credential.Load().record.TLSKey || active.Address != outbound.record.Address || network.directory.authorizeKey(active.Member, outbound.record.TLSKey) != nil {
+		link.outbound.CompareAndSwap(outbound, nil)
+		link.transport.CloseIdleConnections()
+		_ = outbound.raw.Close()
+	}
 }
 
 // closeIfSilent closes a connection on which nothing has arrived for silenceTimeout after a request.
@@ -202,5 +234,6 @@ func (network *Network) CloseConnections() {
 	defer network.mutex.Unlock()
 	for _, link := range network.links {
 		link.transport.CloseIdleConnections()
+		link.secondaryTransport.CloseIdleConnections()
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"laketon.example/laketon/internal/channels"
@@ -14,9 +17,13 @@ import (
 )
 
 const (
-	// retiredKeyBatchCount is the number of applied batches for which a retired identity key, or a member that has left, stays accepted.
-	retiredKeyBatchCount = 64
-	// SecondaryBatchCount is the number of applied batches for which the record of a superseded gateway is valid.
+	// retiredKeyBatchCount is the number of certified batches after its handover for which a retired identity key stays accepted.
+	retiredKeyBatchCount = 24
+	// formerMemberBatchCount is the number of applied batches after its handover for which the records of a former member spread.
+	formerMemberBatchCount = 64
+	// maxSecondaryCount is the number of superseded gateways of one member that peers accept at a time.
+	maxSecondaryCount = 3
+	// SecondaryBatchCount is the number of certified batches for which the record of a superseded gateway is valid.
 	SecondaryBatchCount = 32
 	maxAddressSize      = 260
 	maxRecordListSize   = 2 + maxRecordCount*(120+maxAddressSize)
@@ -35,7 +42,7 @@ func (superseded *supersededError) Error() string {
 // Role distinguishes a member's newest gateway from a superseded one that is still running.
 type Role uint8
 
-// Peers dial only the active gateway. They also answer the requests of one secondary gateway, which is draining while it has pending entries.
+// Peers send runs and shards only to the active gateway. They also answer the requests of secondary gateways, which are draining while they have pending entries.
 const (
 	RoleActive Role = iota
 	RoleDraining
@@ -48,11 +55,17 @@ type Record struct {
 	// Batch selects the identity key that signs, and orders the records of one key.
 	Batch uint64
 	Role  Role
-	// ProcessID is random, so that two processes with copies of one data directory have different records.
+	// ProcessID is from [NewProcessID], so that two processes with copies of one data directory have different records.
 	ProcessID uint64
 	TLSKey    protocol.PublicKey
 	Address   string
 	Signature protocol.Signature
+}
+
+// NewProcessID returns a random id that exceeds those of the processes with an earlier startBatch.
+func NewProcessID(startBatch uint64) uint64 {
+	const randomBitCount = 24
+	return startBatch<<randomBitCount | rand.Uint64N(1<<randomBitCount)
 }
 
 // Transcode implements [codec.Value].
@@ -83,14 +96,6 @@ func (record *Record) VerifySignature(verifier *protocol.Verifier) error {
 	return protocol.ValidateAddress(record.Address)
 }
 
-// recordKey selects one of the two records that a directory holds for a member.
-type recordKey struct {
-	member      protocol.MemberID
-	isSecondary bool
-}
-
-func (record *Record) getKey() recordKey { return recordKey{record.Member, record.Role != RoleActive} }
-
 type recordList []Record
 
 // Transcode implements [codec.Value].
@@ -103,90 +108,158 @@ type verifiedRecord struct {
 	setNumber, keySequence uint32
 }
 
-// directory holds the newest active and secondary record of each member. It is safe for concurrent use.
+// supersedesRecord reports whether record has a newer identity key than held, which may be nil, or the same key and a later batch.
+func (record *verifiedRecord) supersedesRecord(held *verifiedRecord) bool {
+	return held == nil || compareRecords(record, held) > 0
+}
+
+func compareRecords(a, b *verifiedRecord) int {
+	return cmp.Or(cmp.Compare(a.keySequence, b.keySequence), cmp.Compare(a.Batch, b.Batch))
+}
+
+// memberRecords holds the newest records of one member. It is never modified in place.
+type memberRecords struct {
+	active *verifiedRecord
+	// predecessor is the active record before active, if that has another address, and so may be of a process that still runs.
+	predecessor *verifiedRecord
+	// secondaries has one record for each process, the oldest first.
+	secondaries []*verifiedRecord
+}
+
+// addRecord returns the records with added, and false if they have no use for it.
+func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecords, isUsed bool) {
+	switch {
+	case added.Role != RoleActive:
+		isSameProcess := func(secondary *verifiedRecord) bool { return secondary.ProcessID == added.ProcessID }
+		if index := slices.IndexFunc(held.secondaries, isSameProcess); index >= 0 && !added.supersedesRecord(held.secondaries[index]) {
+			return held, false
+		}
+		secondaries := append([]*verifiedRecord{added}, slices.DeleteFunc(slices.Clone(held.secondaries), isSameProcess)...)
+		slices.SortStableFunc(secondaries, compareRecords)
+		held.secondaries = secondaries[max(0, len(secondaries)-maxSecondaryCount):]
+		return held, slices.Contains(held.secondaries, added)
+	case added.supersedesRecord(held.active):
+		if held.predecessor, held.active = held.active, added; held.predecessor != nil && held.predecessor.Address == added.Address {
+			held.predecessor = nil
+		}
+		return held, true
+	case added.Address != held.active.Address && added.supersedesRecord(held.predecessor):
+		held.predecessor = added
+		return held, true
+	}
+	return held, false
+}
+
+// directory holds the newest records of each member. It is safe for concurrent use.
 type directory struct {
-	trust           *protocol.TrustStore
-	getAppliedBatch func() uint64
+	trust                           *protocol.TrustStore
+	getAppliedBatch, getLatestBatch func() uint64
 	// changed is signaled for each new record.
 	changed chan struct{}
 
 	mutex   sync.RWMutex
-	records map[recordKey]*verifiedRecord
+	records map[protocol.MemberID]memberRecords
 }
 
-func (record *verifiedRecord) supersedesRecord(held *verifiedRecord) bool {
-	return held == nil || cmp.Or(cmp.Compare(record.keySequence, held.keySequence), cmp.Compare(record.Batch, held.Batch)) > 0
-}
-
-// addRecord verifies and keeps record if it has a newer identity key than the member's present one, or the same key and a later batch.
-func (directory *directory) addRecord(record Record) error {
+// resolveRecord returns record with the identity key that its batch selects. It verifies no signature.
+func (directory *directory) resolveRecord(record Record) (*verifiedRecord, *protocol.Verifier, error) {
 	verifier := entry.FindBatchVerifier(directory.trust, record.Batch)
 	member := verifier.MemberSet.FindMember(record.Member)
 	if member == nil {
-		return fmt.Errorf("record has member=%d, expected a member at batch=%d", record.Member, record.Batch)
+		return nil, nil, fmt.Errorf("record has member=%d, expected a member at batch=%d", record.Member, record.Batch)
 	}
-	added := &verifiedRecord{Record: record, setNumber: verifier.MemberSet.Number, keySequence: member.KeySequence}
-	if !added.supersedesRecord(directory.findRecord(record.getKey())) {
+	return &verifiedRecord{Record: record, setNumber: verifier.MemberSet.Number, keySequence: member.KeySequence}, verifier, nil
+}
+
+// addRecord verifies and keeps record, unless the directory has newer ones.
+func (directory *directory) addRecord(record Record) error {
+	added, verifier, err := directory.resolveRecord(record)
+	if err != nil {
+		return err
+	} else if _, isUsed := directory.findRecords(record.Member).addRecord(added); !isUsed {
 		return nil
-	}
-	if err := record.VerifySignature(verifier); err != nil {
+	} else if err := record.VerifySignature(verifier); err != nil {
 		return err
 	}
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	if added.supersedesRecord(directory.records[record.getKey()]) {
-		directory.records[record.getKey()] = added
+	if updated, isUsed := directory.records[record.Member].addRecord(added); isUsed {
+		directory.records[record.Member] = updated
 		channels.SendSignal(directory.changed)
 	}
 	return nil
 }
 
-func (directory *directory) findRecord(key recordKey) *verifiedRecord {
+func (directory *directory) findRecords(member protocol.MemberID) memberRecords {
 	directory.mutex.RLock()
 	defer directory.mutex.RUnlock()
-	return directory.records[key]
+	return directory.records[member]
 }
 
-// isRetired counts applied batches, so a member that has left can serve its shards until the stream has passed its handover.
-func (directory *directory) isRetired(record *verifiedRecord) bool {
-	if record.Role != RoleActive && record.Batch+SecondaryBatchCount <= directory.getAppliedBatch() {
-		return true
+// findLastBatch returns the handover that has removed member, or else the maximum.
+func (directory *directory) findLastBatch(member protocol.MemberID) uint64 {
+	if handover := entry.FindRemoval(directory.trust, member); handover != nil {
+		return handover.Certificate.Header.Batch
 	}
-	oldestSet := entry.FindBatchVerifier(directory.trust, max(directory.getAppliedBatch(), retiredKeyBatchCount)-retiredKeyBatchCount).MemberSet
+	return math.MaxUint64
+}
+
+// hasRetiredKey counts certified batches, which advance without any gateway. The last key of a former member is never retired.
+func (directory *directory) hasRetiredKey(record *verifiedRecord) bool {
+	oldestBatch := min(max(directory.getLatestBatch()+1, retiredKeyBatchCount)-retiredKeyBatchCount, directory.findLastBatch(record.Member))
+	oldestSet := entry.FindBatchVerifier(directory.trust, oldestBatch).MemberSet
 	member := oldestSet.FindMember(record.Member)
 	return record.setNumber < oldestSet.Number && (member == nil || member.KeySequence != record.keySequence)
 }
 
-// authorizeKey returns nil if tlsKey is that of the newest active or secondary record of member, and that record is not retired.
-func (directory *directory) authorizeKey(member protocol.MemberID, tlsKey protocol.PublicKey) error {
-	active, secondary := directory.findRecord(recordKey{member, false}), directory.findRecord(recordKey{member, true})
-	for _, record := range []*verifiedRecord{active, secondary} {
-		if record != nil && record.TLSKey == tlsKey && !directory.isRetired(record) {
-			return nil
+// listValidRecords returns the records of held that authorize their TLS keys. The active one is first.
+func (directory *directory) listValidRecords(held memberRecords) (valid []Record) {
+	if held.active != nil && !directory.hasRetiredKey(held.active) {
+		valid = append(valid, held.active.Record)
+	}
+	for _, secondary := range held.secondaries {
+		// A former member cannot renew its record, and needs it to learn the outcome of its entries.
+		batch := min(directory.getLatestBatch(), directory.findLastBatch(secondary.Member))
+		isExpired := batch-min(batch, secondary.Batch) >= SecondaryBatchCount
+		if hasOlderKey := held.active != nil && secondary.keySequence < held.active.keySequence; !isExpired && !hasOlderKey && !directory.hasRetiredKey(secondary) {
+			valid = append(valid, secondary.Record)
 		}
 	}
-	if active != nil && !directory.isRetired(active) {
-		return &supersededError{active.Record}
+	return valid
+}
+
+func (directory *directory) listSecondaries(held memberRecords) []Record {
+	return slices.DeleteFunc(directory.listValidRecords(held), func(record Record) bool { return record.Role == RoleActive })
+}
+
+// authorizeKey returns nil if tlsKey is that of a valid record of member.
+func (directory *directory) authorizeKey(member protocol.MemberID, tlsKey protocol.PublicKey) error {
+	valid := directory.listValidRecords(directory.findRecords(member))
+	if slices.ContainsFunc(valid, func(record Record) bool { return record.TLSKey == tlsKey }) {
+		return nil
+	} else if len(valid) > 0 && valid[0].Role == RoleActive {
+		return &supersededError{valid[0]}
 	}
 	return fmt.Errorf("%w: member=%d", errRetiredKey, member)
 }
 
-// FindOwnRecords returns the newest known records of this gateway's member, from any process. active is never nil.
-func (network *Network) FindOwnRecords() (active, secondary *Record) {
-	if held := network.directory.findRecord(recordKey{network.options.Member, true}); held != nil && !network.directory.isRetired(held) {
-		secondary = &held.Record
-	}
-	return &network.directory.findRecord(recordKey{network.options.Member, false}).Record, secondary
-}
-
-// listRecords returns the records that are not retired.
-func (directory *directory) listRecords() (records recordList) {
+// listMembers returns the records of the present members, and of the former ones whose shards the stream may still need.
+func (directory *directory) listMembers() (members []memberRecords) {
 	directory.mutex.RLock()
 	defer directory.mutex.RUnlock()
-	for _, record := range directory.records {
-		if !directory.isRetired(record) {
-			records = append(records, record.Record)
+	appliedBatch := directory.getAppliedBatch()
+	for member, held := range directory.records {
+		if directory.findLastBatch(member) > appliedBatch-min(appliedBatch, formerMemberBatchCount) {
+			members = append(members, held)
 		}
 	}
-	return records
+	return members
+}
+
+// listRecords returns the valid records of listMembers.
+func (directory *directory) listRecords() (records recordList) {
+	for _, held := range directory.listMembers() {
+		records = append(records, directory.listValidRecords(held)...)
+	}
+	return records[:min(len(records), maxRecordCount)]
 }

@@ -32,7 +32,12 @@ func (network *Network) RunGossip(ctx context.Context) {
 	defer calls.Wait()
 	for delay := time.Duration(0); ctx.Err() == nil; {
 		records := network.directory.listRecords()
+		// An expired record still has the address of a gateway that may have a newer one.
+		members := slices.DeleteFunc(network.directory.listMembers(), func(held memberRecords) bool {
+			return held.active == nil || held.active.Member == network.options.Member
+		})
 		rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		for _, index := range rand.Perm(len(addresses)) {
 			if network.needsBootstrap() && !isBootstrapping[index].Swap(true) {
 				calls.Go(func() {
@@ -42,9 +47,9 @@ func (network *Network) RunGossip(ctx context.Context) {
 				break
 			}
 		}
-		for index, record := range records {
-			link := network.getLink(record.Member)
-			if record.Member == network.options.Member || record.Role != RoleActive || index > 0 && link.outbound.Load() != nil || link.isConnecting.Swap(true) {
+		for index, held := range members {
+			record, link := held.active, network.getLink(held.active.Member)
+			if network.closeOutdated(link); index > 0 && link.outbound.Load() != nil || link.isConnecting.Swap(true) {
 				continue
 			}
 			var sent recordList
@@ -84,7 +89,8 @@ func (network *Network) exchangeWithAddress(ctx context.Context, address string,
 	network.exchangeRecords(ctx, transport, address, records)
 }
 
-func (network *Network) exchangeRecords(ctx context.Context, transport *http.Transport, address string, records recordList) {
+// exchangeRecords reports whether the gateway at address has answered.
+func (network *Network) exchangeRecords(ctx context.Context, transport *http.Transport, address string, records recordList) bool {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	answer, err := network.callAddress(ctx, transport, address, postRecords, 0, codec.Encode(&records), maxRecordListSize)
@@ -94,6 +100,7 @@ func (network *Network) exchangeRecords(ctx context.Context, transport *http.Tra
 	if err != nil {
 		network.options.Logger.Debug("exchange gateway records", "address", address, "error", err)
 	}
+	return err == nil
 }
 
 // addRecords stops at the first invalid signature, so that a list costs at most one needless verification.
@@ -101,12 +108,12 @@ func (network *Network) addRecords(encoded []byte) (records recordList, err erro
 	if err := codec.Decode(encoded, &records); err != nil {
 		return nil, err
 	}
-	isListed := make(map[recordKey]bool, len(records))
+	const maxCountOfMember = 2 + maxSecondaryCount
+	counts := make(map[protocol.MemberID]int, len(records))
 	for _, record := range records {
-		if isListed[record.getKey()] {
-			return nil, fmt.Errorf("%w: member=%d has two records", protocol.ErrMalformed, record.Member)
+		if counts[record.Member]++; counts[record.Member] > maxCountOfMember {
+			return nil, fmt.Errorf("%w: member=%d has over %d records", protocol.ErrMalformed, record.Member, maxCountOfMember)
 		}
-		isListed[record.getKey()] = true
 		if err := network.directory.addRecord(record); errors.Is(err, protocol.ErrInvalidSignature) {
 			return nil, err
 		}
@@ -115,10 +122,14 @@ func (network *Network) addRecords(encoded []byte) (records recordList, err erro
 }
 
 func (network *Network) handleRecords(_ context.Context, request *Request) ([]byte, error) {
-	// An empty list only opens a connection, whose handshake has exchanged the two records that matter.
 	link := network.getLink(request.Sender)
-	if empty := codec.Encode(&recordList{}); request.BodySize <= len(empty) || !link.gossipRate.Allow() || link.isReceivingRecords.Swap(true) {
-		return empty, nil
+	if request.BodySize <= len(codec.Encode(&recordList{})) || !link.gossipRate.Allow() || link.isReceivingRecords.Swap(true) {
+		held := network.directory.findRecords(request.Sender)
+		records := recordList(network.directory.listValidRecords(held))
+		if held.predecessor != nil {
+			records = append(records, held.predecessor.Record)
+		}
+		return codec.Encode(&records), nil
 	}
 	request.ReleaseAfterAnswer(func() { link.isReceivingRecords.Store(false) })
 	encoded, err := request.ReadBody(maxRecordListSize)

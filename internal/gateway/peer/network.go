@@ -22,7 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
@@ -52,7 +51,7 @@ var (
 	GetState = Route{http.MethodGet, "states"}
 	// GetCertificate returns a protocol.LeaderCertificate from the peer's node.
 	GetCertificate = Route{http.MethodGet, "certificates"}
-	// postRecords sends records. Unless there are none, it returns those that the sender lacks.
+	// postRecords sends records, and returns those that the sender lacks. For an empty list it returns those of the sender's member.
 	postRecords = Route{http.MethodPost, "records"}
 )
 
@@ -61,10 +60,9 @@ type Options struct {
 	// Trust starts at the genesis.
 	Trust  *protocol.TrustStore
 	Member protocol.MemberID
-	TLSKey ed25519.PrivateKey
 	// BootstrapAddresses are those of any gateways. They are not trusted.
-	BootstrapAddresses []string
-	GetAppliedBatch    func() uint64
+	BootstrapAddresses              []string
+	GetAppliedBatch, GetLatestBatch func() uint64
 	// GetRequestTimeout returns how long a handler may wait, or read a body.
 	GetRequestTimeout func() time.Duration
 	// DialContext is nil for TCP.
@@ -74,12 +72,18 @@ type Options struct {
 	Logger      *slog.Logger
 }
 
+// credential is what a gateway presents in a handshake.
+type credential struct {
+	record      Record
+	certificate tls.Certificate
+}
+
 // Network is one gateway's server and client. It is safe for concurrent use after the calls of SetHandler and the first of SetRecord.
 type Network struct {
-	options     Options
-	directory   *directory
-	handlers    map[Route]Handler
-	certificate atomic.Pointer[tls.Certificate]
+	options    Options
+	directory  *directory
+	handlers   map[Route]Handler
+	credential atomic.Pointer[credential]
 
 	mutex sync.Mutex
 	links map[protocol.MemberID]*link
@@ -92,7 +96,10 @@ func NewNetwork(options Options) *Network {
 	}
 	network := &Network{
 		options: options, handlers: map[Route]Handler{}, links: map[protocol.MemberID]*link{},
-		directory: &directory{trust: options.Trust, getAppliedBatch: options.GetAppliedBatch, changed: make(chan struct{}, 1), records: map[recordKey]*verifiedRecord{}},
+		directory: &directory{
+			trust: options.Trust, getAppliedBatch: options.GetAppliedBatch, getLatestBatch: options.GetLatestBatch,
+			changed: make(chan struct{}, 1), records: map[protocol.MemberID]memberRecords{},
+		},
 	}
 	network.SetHandler(postRecords, network.handleRecords)
 	return network
@@ -106,19 +113,16 @@ func (network *Network) SetHandler(route Route, handler Handler) {
 	network.handlers[route] = handler
 }
 
-// SetRecord presents record, the member's own, in later handshakes, and makes RunGossip repeat those.
-func (network *Network) SetRecord(record Record) error {
-	if err := network.directory.addRecord(record); err != nil {
-		return err
-	}
-	key := network.options.TLSKey
+// SetRecord presents record, the member's own, with its TLS key in later handshakes, and makes RunGossip repeat those.
+func (network *Network) SetRecord(record Record, key ed25519.PrivateKey) error {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: hex.EncodeToString(codec.Encode(&record))}}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, &x509.Certificate{}, key.Public(), key)
-	if err == nil {
-		network.certificate.Store(&tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key})
-		network.CloseConnections()
+	if err != nil {
+		return err
 	}
-	return err
+	network.credential.Store(&credential{record, tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}})
+	network.CloseConnections()
+	return network.directory.addRecord(record)
 }
 
 // connection is an authenticated TLS connection.
@@ -126,6 +130,8 @@ type connection struct {
 	net.Conn
 	raw    net.Conn
 	record Record
+	// ownKey is the TLS key that this gateway has presented.
+	ownKey protocol.PublicKey
 	// handleClose runs at the first call of Close.
 	handleClose func()
 	closeOnce   sync.Once
@@ -165,9 +171,10 @@ func (network *Network) performHandshake(
 ) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	authenticated, limiter := &connection{raw: raw, handleClose: func() {}}, &transport.HandshakeLimiter{Conn: raw, MaxSize: maxHandshakeSize}
+	own := network.credential.Load()
+	authenticated, limiter := &connection{raw: raw, ownKey: own.record.TLSKey, handleClose: func() {}}, &transport.HandshakeLimiter{Conn: raw, MaxSize: maxHandshakeSize}
 	secured := newTLSConnection(limiter, &tls.Config{
-		MinVersion: tls.VersionTLS13, NextProtos: []string{protocolName}, Certificates: []tls.Certificate{*network.certificate.Load()},
+		MinVersion: tls.VersionTLS13, NextProtos: []string{protocolName}, Certificates: []tls.Certificate{own.certificate},
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		// VerifyConnection replaces the verification of a chain of authorities, on both sides.
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
@@ -187,7 +194,7 @@ func (network *Network) performHandshake(
 }
 
 // verifyCertificate decodes the record of certificate into record, and returns nil if that authorizes the certificate's key.
-// It also admits a gateway whose only defect is that it is superseded. Each of its requests is then refused with the newer record.
+// It also admits a gateway whose only defect is that it is superseded, unless its identity key is retired. Each of its requests is then refused with the newer record.
 func (network *Network) verifyCertificate(certificate *x509.Certificate, record *Record) error {
 	encoded, err := hex.DecodeString(certificate.Subject.CommonName)
 	if err != nil || codec.Decode(encoded, record) != nil || !ed25519.PublicKey(record.TLSKey[:]).Equal(certificate.PublicKey) {
@@ -199,5 +206,11 @@ func (network *Network) verifyCertificate(certificate *x509.Certificate, record 
 	if err := network.directory.authorizeKey(record.Member, record.TLSKey); !errors.As(err, new(*supersededError)) {
 		return err
 	}
-	return record.VerifySignature(entry.FindBatchVerifier(network.directory.trust, record.Batch))
+	resolved, verifier, err := network.directory.resolveRecord(*record)
+	if err != nil {
+		return err
+	} else if network.directory.hasRetiredKey(resolved) {
+		return fmt.Errorf("%w: member=%d", errRetiredKey, record.Member)
+	}
+	return record.VerifySignature(verifier)
 }

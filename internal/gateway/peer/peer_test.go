@@ -21,12 +21,18 @@ var getMembers = sync.OnceValue(func() *testnet.Network { return testnet.New(4, 
 type testGateway struct {
 	*peer.Network
 	record peer.Record
+	tlsKey ed25519.PrivateKey
 	// answerBatch serves GetBatch.
 	answerBatch func() []byte
 }
 
 // startGateway serves GetShard with the sender's id. signers is the network whose keys and id its record uses.
 func startGateway(t *testing.T, signers *testnet.Network, member protocol.MemberID, batch uint64) *testGateway {
+	return startGatewayOf(t, getMembers().Trust, signers, member, batch)
+}
+
+// startGatewayOf is startGateway for a gateway that verifies its peers with trust.
+func startGatewayOf(t *testing.T, trust *protocol.TrustStore, signers *testnet.Network, member protocol.MemberID, batch uint64) *testGateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
@@ -34,16 +40,17 @@ func startGateway(t *testing.T, signers *testnet.Network, member protocol.Member
 	record := peer.Record{Member: member, Batch: batch, TLSKey: protocol.PublicKey(publicKey), Address: listener.Addr().String()}
 	record.Signature = signers.Keys[member].SignIdentity(protocol.GatewayRecord.BuildMessage(signers.Verifier.NetworkID, batch, record.ComputeDigest()))
 	network := peer.NewNetwork(peer.Options{
-		Trust: signers.Trust, Member: member, TLSKey: privateKey, Logger: slog.New(slog.DiscardHandler),
-		GetAppliedBatch: func() uint64 { return 0 }, GetRequestTimeout: func() time.Duration { return time.Minute },
+		Trust: signers.Trust, Member: member, Logger: slog.New(slog.DiscardHandler),
+		GetAppliedBatch: func() uint64 { return 0 }, GetLatestBatch: func() uint64 { return batch },
+		GetRequestTimeout: func() time.Duration { return time.Minute },
 	})
 	network.SetHandler(peer.GetShard, func(_ context.Context, request *peer.Request) ([]byte, error) {
 		return []byte{byte(request.Sender)}, nil
 	})
-	started := &testGateway{Network: network, record: record}
+	started := &testGateway{Network: network, record: record, tlsKey: privateKey}
 	network.SetHandler(peer.GetBatch, func(context.Context, *peer.Request) ([]byte, error) { return started.answerBatch(), nil })
-	require.NoError(t, network.SetRecord(record))
-	network.SetTrust(getMembers().Trust)
+	require.NoError(t, network.SetRecord(record, privateKey))
+	network.SetTrust(trust)
 	var server sync.WaitGroup
 	server.Go(func() { network.ServePeers(t.Context(), listener) })
 	t.Cleanup(server.Wait)
@@ -66,7 +73,7 @@ func TestOnlyNewestRecordOfMemberAuthorizesItsKey(t *testing.T) {
 	outsider := startGateway(t, testnet.New(4, 2, protocol.GetDefaultParameters()), 1, 9)
 	require.Error(t, outsider.callGateway(t, receiver, 1))
 	withOtherKey := startGateway(t, getMembers(), 2, 1)
-	require.NoError(t, withOtherKey.SetRecord(first.record))
+	require.NoError(t, withOtherKey.SetRecord(first.record, withOtherKey.tlsKey))
 	require.Error(t, withOtherKey.callGateway(t, receiver, 1))
 	require.NoError(t, first.callGateway(t, receiver, 1))
 
@@ -74,4 +81,18 @@ func TestOnlyNewestRecordOfMemberAuthorizesItsKey(t *testing.T) {
 	require.NoError(t, second.callGateway(t, receiver, 1))
 	require.ErrorContains(t, first.callGateway(t, receiver, 1), "newer gateway record")
 	require.ErrorContains(t, second.callGateway(t, receiver, 0), "Content-Length=1")
+}
+
+func TestRetiredKeyOpensNoLinkAfter24Batches(t *testing.T) {
+	parameters := protocol.GetDefaultParameters()
+	parameters.EpochLength = 8
+	retired := testnet.New(4, 1, parameters)
+	_, rotated := retired.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+	for laterBatchCount, isAccepted := range map[uint64]bool{23: true, 24: false} {
+		receiver, sender := startGatewayOf(t, rotated.Trust, rotated, 0, 8+laterBatchCount), startGatewayOf(t, rotated.Trust, retired, 1, 8)
+		err := sender.callGateway(t, receiver.record, 1)
+		if require.Equal(t, isAccepted, err == nil, "laterBatchCount=%d error=%v", laterBatchCount, err); !isAccepted {
+			require.NotContains(t, err.Error(), "refused by", "expected a failed handshake")
+		}
+	}
 }

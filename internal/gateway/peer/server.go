@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -154,6 +155,8 @@ func (network *Network) serveRequest(route Route, parsed *Request, response http
 	batch, err := strconv.ParseUint(request.PathValue("batch"), 10, 62)
 	if err := cmp.Or(network.getLink(sender.Member).requestRate.Wait(ctx), err); err != nil {
 		return nil, err
+	} else if lastBatch := network.directory.findLastBatch(sender.Member); batch > lastBatch {
+		return nil, fmt.Errorf("batch=%d, expected at most %d, the last batch of member %d", batch, lastBatch, sender.Member)
 	}
 	parsed.Sender, parsed.Batch = sender.Member, batch
 	return network.handlers[route](ctx, parsed)

@@ -43,18 +43,14 @@ func SendRuns(ctx context.Context, services *core.Services) {
 
 // canLearnOutcome reports whether the member is certain to be in the set until batch is final. Its node receives no later certificate.
 func (sender *sender) canLearnOutcome(batch *chain.Batch) bool {
-	handoverBatch := batch.GetHandoverBatch()
+	handoverBatch := batch.GetPossibleHandoverBatch()
 	return batch.HasMember(sender.Member) && (handoverBatch == 0 || batch.GetRecordingBatch() <= handoverBatch || handoverBatch == sender.RetainingHandoverBatch.Load())
 }
 
-// hasTurn divides the batches between an active and a draining gateway, whose concurrent runs would invalidate each other.
-// A turn is long enough to apply the other gateway's last run and then send several. Only progress depends on this.
+// hasTurn reports whether no earlier gateway of the member has pending entries, which precede this one's.
+// The node signs one run for each batch, so a gateway without peers leaves that to another.
 func (sender *sender) hasTurn(batch *chain.Batch) bool {
-	if _, secondary := sender.Peers.FindOwnRecords(); secondary == nil || secondary.Role != peer.RoleDraining {
-		return true
-	}
-	isSecondaryTurn := batch.Number/(2*entry.ComputeStateLag(batch.Parameters))%2 == 1
-	return isSecondaryTurn == sender.IsSuperseded.Load()
+	return sender.Peers.FindEarlierDrainingGateway() == nil && (batch.Header.Leader == sender.Member || sender.Peers.CountPeers() > 0)
 }
 
 // waitForFinalBatches lets the run for batch repeat the entries that a leader has just omitted.

@@ -123,7 +123,9 @@ func (storer *storer) storeShard(ctx context.Context, batch *chain.Batch, reques
 		return nil, fmt.Errorf("descriptor has streamHash=%s cursorsHash=%s, expected %s and %s", descriptor.StreamHash, descriptor.CursorsHash, state.StreamHash, state.Cursors.ComputeHash())
 	}
 	storer.fetcher.StartPrefetch(batch, descriptor)
-	if err := storer.Shards.SaveShard(batch.Number, encoded); err != nil {
+	if storer.IsSuperseded.Load() {
+		return nil, core.ErrSuperseded // Its operator may stop it at any time.
+	} else if err := storer.Shards.SaveShard(batch.Number, encoded); err != nil {
 		return nil, err
 	}
 	return storer.Chain.Node.SignForGateway(ctx, protocol.GatewayStorage, batch.Number, descriptor.ComputeDigest())

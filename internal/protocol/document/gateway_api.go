@@ -41,6 +41,8 @@ const (
 	EntryFinal   = "final"
 	// EntryDropped was still pending when its firm left, and will never be final.
 	EntryDropped = "dropped"
+	// EntryUndecided is final or dropped: its firm has left, and the gateway has not yet read the last batches that could deliver it.
+	EntryUndecided = "undecided"
 )
 
 // EntryState is a gateway's unsigned report on an entry of its own firm. Batch and Index are nil unless that is final.
@@ -56,7 +58,7 @@ const MaxQueuePageCount = 250
 
 // QueuePage is the answer of a gateway's GET /v1/queue: a part of the TotalCount acknowledged entries that are not final.
 type QueuePage struct {
-	// Status is EntryPending or EntryDropped.
+	// Status is EntryPending, EntryUndecided or EntryDropped.
 	Status     string        `json:"status"`
 	TotalCount int           `json:"total_count"`
 	Entries    []PostedEntry `json:"entries"`

@@ -18,7 +18,7 @@ export interface PostedEntry {
 }
 
 export type EntryState = { readonly key: string } & (
-  { readonly status: 'pending' | 'dropped'; readonly batch: null; readonly index: null } | { readonly status: 'final'; readonly batch: number; readonly index: number });
+  { readonly status: 'pending' | 'undecided' | 'dropped'; readonly batch: null; readonly index: null } | { readonly status: 'final'; readonly batch: number; readonly index: number });
 
 export interface StreamEntry extends PostedEntry {
   readonly batch: number;

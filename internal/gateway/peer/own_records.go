@@ -1,0 +1,73 @@
+package peer
+
+import (
+	"context"
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+)
+
+// OwnRecords holds the newest known records of this gateway's member, from any process.
+type OwnRecords struct {
+	Active Record
+	// Predecessor is the active record before Active if that has another address, or else nil.
+	Predecessor *Record
+	// Secondaries holds the valid records of superseded processes.
+	Secondaries []Record
+}
+
+// FindSecondary returns the secondary record of the process with processID, or nil.
+func (records OwnRecords) FindSecondary(processID uint64) *Record {
+	if index := slices.IndexFunc(records.Secondaries, func(secondary Record) bool { return secondary.ProcessID == processID }); index >= 0 {
+		return &records.Secondaries[index]
+	}
+	return nil
+}
+
+// FindOwnRecords requires an earlier call of SetRecord with an active record.
+func (network *Network) FindOwnRecords() OwnRecords {
+	held := network.directory.findRecords(network.options.Member)
+	records := OwnRecords{Active: held.active.Record, Secondaries: network.directory.listSecondaries(held)}
+	if held.predecessor != nil {
+		records.Predecessor = &held.predecessor.Record
+	}
+	return records
+}
+
+// FindEarlierDrainingGateway returns the record of a superseded gateway of this member that has pending entries and started before this one, or nil.
+func (network *Network) FindEarlierDrainingGateway() *Record {
+	own, records := network.credential.Load().record, network.FindOwnRecords()
+	for _, secondary := range records.Secondaries {
+		// A process has stopped if another one listens at its address.
+		isRunning := secondary.Address != records.Active.Address && secondary.Address != own.Address
+		if secondary.Role == RoleDraining && isRunning && (own.Role == RoleActive || secondary.ProcessID < own.ProcessID) {
+			return &secondary
+		}
+	}
+	return nil
+}
+
+// RefreshOwnRecords asks the connected peers for the records of this member, and reports whether more than f of them have answered before ctx ends.
+func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
+	set := network.options.Trust.GetLatestVerifier().MemberSet
+	missingCount := min(protocol.ComputeFaultLimit(len(set.Members))+1, len(set.Members)-1)
+	if network.CountPeers() < missingCount {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answered, requestCount := make(chan bool, len(set.Members)), 0
+	for index := range set.Members {
+		member := set.Members[index].ID
+		if link, active := network.getLink(member), network.directory.findRecords(member).active; active != nil && link.outbound.Load() != nil {
+			requestCount++
+			go func() { answered <- network.exchangeRecords(ctx, link.transport, active.Address, nil) }()
+		}
+	}
+	for ; requestCount > 0 && missingCount > 0; requestCount-- {
+		if <-answered {
+			missingCount--
+		}
+	}
+	return missingCount == 0
+}

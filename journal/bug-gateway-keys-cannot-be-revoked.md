@@ -1,0 +1,9 @@
+# Retired keys and copied identities opened gateway links
+
+Found by a model testing the gateway under stress.
+
+- **How it showed:** a retired identity key downloaded new entries 28 batches after its handover. A copy of `identity` did so without end. One call with the node's token took over the firm's gateway, and the node logged nothing.
+- **Causes:** a grace of 64 applied batches, even beside a newer record; a handshake that admitted any key that a member ever had; one TLS key for the life of a directory; and no log line for any gateway signature.
+- **Fix:** a retired key ends with the member's new record, or after 24 certified batches, also in a handshake. Each start and rotation creates a TLS key, so a restart revokes a copy. The node logs the signatures of records. The manual has a procedure for each secret.
+- **Test:** `peer.RetiredKeyOpensNoLinkAfter24Batches`, `gateway.RestartAndRotationRevokeCopyOfIdentity`, `api.OnlySignatureOfGatewayRecordIsLogged`.
+- **Cost:** at a rotation, a gateway's connections are closed even if they are in use.
