@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 )
 
@@ -84,7 +85,7 @@ func newContentWriter(data []byte) func(io.Writer) error {
 
 func publishFile(path string, write func(io.Writer) error, setPermissions func(*os.File) error, publish func(temporaryPath, path string) error) error {
 	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*.tmp")
+	file, err := os.CreateTemp(directory, getTemporaryPrefix(path)+"*"+temporarySuffix)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -96,6 +97,23 @@ func publishFile(path string, write func(io.Writer) error, setPermissions func(*
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(directory)
+}
+
+const temporarySuffix = ".tmp"
+
+func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
+
+// RemoveTemporaryFiles durably deletes what killed writers of path have left. The caller excludes concurrent writers.
+func RemoveTemporaryFiles(path string) error {
+	directory := filepath.Dir(path)
+	pattern := regexp.MustCompile("^" + regexp.QuoteMeta(getTemporaryPrefix(path)) + `\d+` + regexp.QuoteMeta(temporarySuffix) + "$")
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if pattern.MatchString(entry.Name()) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())), SyncDirectory(directory))
+		}
+	}
+	return err
 }
 
 // MakeDirectory durably creates path and its missing parents. It succeeds if

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
@@ -108,7 +108,9 @@ func TestLostQuorumProcedureVoidsOnlyOpenBatches(t *testing.T) {
 	})
 	fixture := &verdictFixture{t: t, directory: t.TempDir(), network: network, chain: chain}
 	fixture.writeDocuments("genesis", apitest.BuildGenesis(network))
-	fixture.exportBundle("final.bundle", chain, audit.Source{})
+	node := apitest.StartNode(t, network, api.Limits{})
+	node.PublishCertificates(chain...)
+	runShell(t, fixture.directory, "laketon export --out final.bundle --node "+node.URL)
 	output, exitStatus := fixture.runProgram([]string{"laketon", "audit"}, "--json final.bundle")
 	require.Equal(t, exitSuccess, exitStatus, output)
 	require.Regexp(t, `(?s)"seal_status":"void".*"seal_status":"sealed".*"seal_status":"open"`, output)

@@ -46,7 +46,7 @@ func (flag *passphraseFlag) readNewPassphrase(keyPath string) (string, error) {
 }
 
 // lockKeyFile waits until no other command is between reading and replacing the key file at path.
-// It locks the directory, because the replacement gives the file a new inode.
+// It locks the directory, because the replacement gives the file a new inode. It deletes the copies that killed commands have left.
 func lockKeyFile(ctx context.Context, path string) (unlock func(), err error) {
 	resolved, err := atomicfile.ResolvePath(path)
 	if err != nil {
@@ -55,6 +55,9 @@ func lockKeyFile(ctx context.Context, path string) (unlock func(), err error) {
 	lock := flock.New(filepath.Dir(resolved), flock.SetFlag(os.O_RDONLY))
 	if _, err := lock.TryLockContext(ctx, 20*time.Millisecond); err != nil {
 		return nil, fmt.Errorf("lock the directory of %s: %w", path, err)
+	}
+	if err := atomicfile.RemoveTemporaryFiles(resolved); err != nil {
+		return nil, errors.Join(fmt.Errorf("remove the keys that an interrupted command has left: %w", err), lock.Close())
 	}
 	return func() { _ = lock.Close() }, nil
 }

@@ -68,7 +68,7 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 // mapKeysToMembers returns the member of each identity key in any member set of trust.
 func mapKeysToMembers(trust *protocol.TrustStore) map[protocol.PublicKey]protocol.MemberID {
 	membersByKey := make(map[protocol.PublicKey]protocol.MemberID)
-	for number := range trust.GetLatestVerifier().MemberSet.Number + 1 {
+	for number := trust.GetFirstSetNumber(); number <= trust.GetLatestVerifier().MemberSet.Number; number++ {
 		for _, member := range trust.GetVerifier(number).MemberSet.Members {
 			membersByKey[member.IdentityKey] = member.ID
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -76,4 +77,14 @@ func TestKnownIssueRotateAcceptsForeignFileOfEarlierRelease(t *testing.T) {
 	o, keyFile := newOfflineOperator(t), newOfflineOperator(t).recreateKeyFile(1)
 	require.False(t, o.tryRotation(1, keyFile), "control: the file records its holder")
 	knownissue.RequireReproduced(t, o.tryRotation(1, removeHolders(t, keyFile)))
+}
+
+func TestKeyCommandsRemoveKeysOfKilledCommand(t *testing.T) {
+	o := newOfflineOperator(t)
+	keyFile := o.Members[0].Config.KeyFile
+	leftover, unrelated := filepath.Join(filepath.Dir(keyFile), "."+filepath.Base(keyFile)+".123.tmp"), filepath.Join(filepath.Dir(keyFile), "."+filepath.Base(keyFile)+".old.123.tmp")
+	require.NoError(t, errors.Join(os.Link(keyFile, leftover), os.Link(keyFile, unrelated)))
+	require.True(t, o.tryRotation(0, keyFile))
+	require.NoFileExists(t, leftover)
+	require.FileExists(t, unrelated)
 }

@@ -19,12 +19,14 @@ type talliedMember struct {
 
 // approvalTally is the result of members tally.
 type approvalTally struct {
-	Fingerprint     protocol.Hash   `json:"fingerprint"`
-	MemberSetNumber uint32          `json:"member_set_number"`
-	QuorumSize      int             `json:"quorum_size"`
-	IsApplied       bool            `json:"applied"`
-	Valid           []talliedMember `json:"valid"`
-	Missing         []talliedMember `json:"missing"`
+	Fingerprint     protocol.Hash `json:"fingerprint"`
+	MemberSetNumber uint32        `json:"member_set_number"`
+	QuorumSize      int           `json:"quorum_size"`
+	IsApplied       bool          `json:"applied"`
+	// IsUndetermined means that this change, or a later one with the same effect, was applied.
+	IsUndetermined bool            `json:"undetermined"`
+	Valid          []talliedMember `json:"valid"`
+	Missing        []talliedMember `json:"missing"`
 	// Invalid holds an error that names the file for each invalid approval.
 	Invalid []string `json:"invalid"`
 }
@@ -58,6 +60,12 @@ node's approved-changes directory. The exit status is 1 without a quorum, with a
 		outcome := "the handovers do not show it in effect, and its expiry is " + document.FormatTime(change.ExpiryUnixMillis)
 		if tally.IsApplied, err = membership.FindChangeOutcome(trust, &change.Change); tally.IsApplied {
 			outcome = fmt.Sprintf("it took effect with member set %d", tally.MemberSetNumber+1)
+			// A handover shows only the effect, and not when a header first named it.
+			if tally.IsUndetermined = change.ExpiryUnixMillis <= trust.GetHandover(tally.MemberSetNumber+1).Certificate.Header.TimeUnixMillis; tally.IsUndetermined {
+				tally.IsApplied = false
+				outcome = fmt.Sprintf("member set %d has its effect, but it expired before that handover, at %s, so these approvals may not be those that counted",
+					tally.MemberSetNumber+1, document.FormatTime(change.ExpiryUnixMillis))
+			}
 		}
 		if err := output.PrintResult(tally, "%s; %s", tally.formatText(), outcome); err != nil {
 			return err
@@ -83,7 +91,7 @@ func findEditedSet(trust *protocol.TrustStore, change *protocol.Change) (*protoc
 
 // tallyApprovals checks the approvals of change, which is the file paths[0], and those in the other paths.
 func tallyApprovals(verifier *protocol.Verifier, change *protocol.ApprovedChange, paths []string) *approvalTally {
-	tally := &approvalTally{change.ComputeHash(), verifier.MemberSet.Number, verifier.QuorumSize, false, []talliedMember{}, []talliedMember{}, []string{}}
+	tally := &approvalTally{change.ComputeHash(), verifier.MemberSet.Number, verifier.QuorumSize, false, false, []talliedMember{}, []talliedMember{}, []string{}}
 	hasApproved, message := map[protocol.PublicKey]bool{}, change.BuildApprovalMessage()
 	for _, member := range verifier.MemberSet.Members {
 		hasApproved[member.OwnerKey] = false

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func TestTallyNamesApprovalsBeforeAndAfterHandover(t *testing.T) {
@@ -25,4 +27,11 @@ func TestTallyNamesApprovalsBeforeAndAfterHandover(t *testing.T) {
 	arguments := []string{"members", "tally", "--handovers", o.saveHandovers(0)}
 	require.Regexp(t, `missing +member 3 .*\n.* has 3 valid approvals.*took effect with member set 1`, o.runCommand(0, append(arguments, archived...)...))
 	require.Contains(t, o.runCommand(1, append(arguments, otherPaths...)...), "voided it")
+
+	expired, err := loadDocument(archived[0], document.ParseChange)
+	require.NoError(t, err)
+	expired.ExpiryUnixMillis, expired.Approvals = 1, nil
+	expiredPath := o.newPath()
+	require.NoError(t, os.WriteFile(expiredPath, document.Encode(document.NewChange(expired)), 0o600))
+	require.Contains(t, o.runCommand(1, append(arguments, "--json", expiredPath)...), `"applied":false,"undetermined":true`)
 }

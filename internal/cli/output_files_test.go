@@ -86,3 +86,26 @@ cmp production.json copy.json`)
 	require.NoError(t, err)
 	assert.NotEqual(t, rehearsal.NetworkID, production.NetworkID)
 }
+
+func TestCheckpointNeverReturnsToRetiredSet(t *testing.T) {
+	t.Parallel()
+	directory, laggingURL := startNodeWithBatch(t)
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	_, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	node := apitest.StartNode(t, network, api.Limits{})
+	node.PublishCertificate(next.BuildChain(1, nil)[0])
+	const command = "laketon checkpoint --genesis genesis.json --out "
+	require.Contains(t, runShell(t, directory, command+"checkpoint --node "+node.URL+"; cp checkpoint expected"), "member set 1")
+	require.Regexp(t, "know only member set 0.*\nstatus 1", runShell(t, directory, command+"checkpoint --node "+laggingURL+" || echo status $?; cmp checkpoint expected"))
+	node.SetStatus(api.NodeStatus{State: document.StateStalled, IsStale: true})
+	require.Regexp(t, "stale.*\nstatus 1", runShell(t, directory, command+"other --node "+node.URL+" || echo status $?; test ! -e other"))
+}
+
+func TestRotateAcceptsCheckpointFile(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	genesis := apitest.BuildGenesis(network)
+	network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	trust, err := genesis.LoadCheckpoint(document.Encode(document.NewCheckpoint(network.Trust)))
+	require.NoError(t, err)
+	require.Len(t, mapKeysToMembers(trust), 4)
+}

@@ -38,7 +38,7 @@ func newReportCommand() *cobra.Command {
 A cell is the observers' median of each hour, averaged over the hours. It is unknown with fewer than 2f + 1 observations.
 
 Each node serves only its own observations, so pass --node for every member, or their files.
---out saves the downloads, from which anyone gets the same report offline.`,
+--out saves the downloads and those files, from which anyone gets the same report for the same range offline.`,
 		Example: `  laketon report --genesis genesis.json --node http://127.0.0.1:7001 --node http://127.0.0.1:7003 --out month.observations
   laketon report --genesis genesis.json --format csv month.observations`,
 	}
@@ -51,7 +51,7 @@ Each node serves only its own observations, so pass --node for every member, or 
 	command.Flags().StringVar(&flags.toText, "to", "", "`TIME` before which an hour must start")
 	command.Flags().StringVar(&flags.format, "format", "text", "`FORMAT` of the report: text, json or csv")
 	command.Flags().DurationVar(&flags.downloadTimeout, "timeout", 5*time.Minute, "end the downloads after `DURATION`")
-	flags.savedFile = output.AddFileFlag("new `FILE` for the downloaded observations")
+	flags.savedFile = output.AddFileFlag("new `FILE` for the downloaded and the given observations")
 	for _, names := range [][]string{{"json", "format"}, {"month", "from"}, {"month", "to"}} {
 		command.MarkFlagsMutuallyExclusive(names...)
 	}
@@ -114,6 +114,7 @@ func (flags *reportFlags) buildReport(command *cobra.Command, paths []string) (*
 		return nil, err
 	}
 	var collection observation.Collection
+	var contents []io.Reader
 	for _, path := range paths {
 		file, err := os.Open(path)
 		if err != nil {
@@ -126,6 +127,7 @@ func (flags *reportFlags) buildReport(command *cobra.Command, paths []string) (*
 		if err := collection.AddFile(file, from, to); err != nil {
 			return nil, fmt.Errorf("%s is truncated or is no file of observations; get it again, or omit it: %w", path, err)
 		}
+		contents = append(contents, io.NewSectionReader(file, 0, math.MaxInt64))
 	}
 	if len(flags.nodeURLs) == 0 {
 		_, err = flags.loadTrustStore()
@@ -137,6 +139,12 @@ func (flags *reportFlags) buildReport(command *cobra.Command, paths []string) (*
 		defer func() { _, _ = spool.Close(), os.Remove(spool.Name()) }()
 		if err = flags.downloadObservations(command, spool, from, to); err == nil {
 			err = collection.AddFile(spool, from, to)
+		}
+		if err == nil && flags.savedFile.Path != "" {
+			err = atomicfile.WriteStream(flags.savedFile.Path, 0o644, func(saved io.Writer) error {
+				_, err := io.Copy(saved, io.MultiReader(append(contents, io.NewSectionReader(spool, 0, math.MaxInt64))...))
+				return err
+			})
 		}
 	}
 	if err != nil {
@@ -161,11 +169,5 @@ func (flags *reportFlags) downloadObservations(command *cobra.Command, spool *os
 	} else if len(failures) > 0 {
 		command.PrintErrf("warning: %d nodes failed:%s\n", len(failures), formatNodeFailures(failures))
 	}
-	if flags.savedFile.Path == "" {
-		return nil
-	}
-	return atomicfile.WriteStream(flags.savedFile.Path, 0o644, func(saved io.Writer) error {
-		_, err := io.Copy(saved, io.NewSectionReader(spool, 0, math.MaxInt64))
-		return err
-	})
+	return nil
 }

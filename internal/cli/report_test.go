@@ -40,5 +40,6 @@ func TestReportShowsStoppedMemberAndClockOffsetAlsoOffline(t *testing.T) {
 		return expected.MatchString(actual)
 	})
 	require.Equal(t, actual, runShell(t, directory, command+" saved saved"))
+	require.Equal(t, runShell(t, directory, command+" --out merged --node "+cluster.Members[0].APIURL+" saved"), runShell(t, directory, command+" merged"))
 	require.Contains(t, runShell(t, directory, "cat warnings"), cluster.Members[3].APIURL)
 }

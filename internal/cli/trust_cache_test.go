@@ -55,6 +55,7 @@ func TestCacheNeverChangesVerdict(t *testing.T) {
 	require.NoError(t, foreign.SaveHandovers(forged.ListHandovers()))
 	require.NoError(t, foreign.SaveSource(digest, forged.ListHandovers()))
 	node := apitest.StartNode(t, network, api.Limits{})
+	node.PublishCertificate(network.BuildChain(1, nil)[0])
 
 	const verify = "laketon verify --genesis genesis.json "
 	environment := fmt.Sprintf("export HOME=%q XDG_CACHE_HOME=%[1]q/cache XDG_CONFIG_HOME=%[1]q/config LAKETON_CACHE=; files=cache/laketon/%s\n", directory, genesis.NetworkID)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +31,7 @@ time bound as its accuracy. Standard tools trust the certificate; 'laketon verif
 	keyFile := command.Flags().String("key", "", "PEM `FILE` with that certificate's RSA or ECDSA private key")
 	RequireFlags(command, "listen", "certificate", "key")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		signal.Ignore(syscall.SIGHUP)
 		pair, err := config.LoadKeyPair("--certificate", *certificateFile, "--key", *keyFile)
 		if err != nil {
 			return err

@@ -101,5 +101,9 @@ func (client *Client) ExplainBatch(ctx context.Context, batch uint64, traceTimeo
 	if err != nil {
 		return nil, nil, err
 	}
-	return subject.CombineTraces(slices.DeleteFunc(traces, func(trace *explain.Trace) bool { return trace == nil })...), failures, nil
+	var answers []*explain.Trace
+	for _, index := range responsiveIndexes {
+		answers = append(answers, traces[index])
+	}
+	return subject.CombineTraces(answers...), failures, nil
 }

@@ -51,6 +51,9 @@ func (explanation *Explanation) formatMember(id protocol.MemberID) string {
 // ListLines returns the explanation as text.
 func (explanation *Explanation) ListLines() []Line {
 	outcome, wait, stepLabel := "not certified so far", "unknown: no node has a trace", "longest step"
+	if explanation.TraceCount > 0 {
+		wait = fmt.Sprintf("unknown: only %d of %d nodes have a trace", explanation.TraceCount, explanation.NodeCount)
+	}
 	if explanation.IsCertified {
 		outcome = "on time"
 	}
@@ -70,7 +73,9 @@ func (explanation *Explanation) ListLines() []Line {
 	lines := []Line{{"batch", fmt.Sprintf("%d, due at %s: %s", explanation.Batch, document.FormatTime(explanation.DueUnixMillis), outcome)}, {"wait", wait}}
 	if late := explanation.LateStep; late != nil && explanation.Batch > 1 {
 		text := fmt.Sprintf("%s of round %d, %d ms", late.Step, late.Round, late.DurationMillis)
-		if explanation.IsLate {
+		if explanation.IsLate && explanation.restsOnPausedNodes && 2*explanation.PausedMillis >= min(late.DurationMillis, *explanation.WaitMillis) {
+			text += ": the nodes asked did not run, so their traces show no other cause"
+		} else if explanation.IsLate {
 			text += ": " + stepDescriptions[late.Step]
 		}
 		lines = append(lines, Line{stepLabel, text})
@@ -86,7 +91,9 @@ func (explanation *Explanation) ListLines() []Line {
 
 func (explanation *Explanation) describeRound(round *Round) string {
 	text := "coordinator " + explanation.formatMember(round.Coordinator)
-	if round.LeaderlessReason != "" {
+	if certificate := explanation.subject.Certificate; round.LeaderlessReason != "" && certificate != nil && certificate.Header.Round == round.Round {
+		text += ", certified after a wait beyond its slot (" + round.LeaderlessReason + ")"
+	} else if round.LeaderlessReason != "" {
 		text += ", reported leaderless (" + round.LeaderlessReason + ")"
 	}
 	var steps []string
@@ -117,8 +124,8 @@ func (explanation *Explanation) describeMissing() (lines []Line) {
 				confirmedCount += len(names)
 			}
 			text := fmt.Sprintf("%d %s", len(names), causeDescriptions[cause])
-			if explanation.TraceCount > 1 {
-				text += fmt.Sprintf(", according to at least %d of %d nodes", witnessCount, explanation.TraceCount)
+			if explanation.NodeCount > 1 {
+				text += fmt.Sprintf(", according to at least %d of %d nodes", witnessCount, explanation.NodeCount)
 			}
 			if len(names) > 0 {
 				lines = append(lines, Line{label, text + ": " + strings.Join(names, ", ")})

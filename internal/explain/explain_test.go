@@ -80,3 +80,37 @@ func FuzzParseTrace(f *testing.F) {
 		}
 	})
 }
+
+func newCertifiedSubject(t *testing.T) *explain.Subject {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	chain := network.BuildChain(2, nil)
+	subject, err := explain.NewSubject(network.Trust, chain[0], chain[1])
+	require.NoError(t, err)
+	return subject
+}
+
+func buildDeliveredTrace(waitMillis, pausedMillis int64, missing ...protocol.MemberID) *explain.Trace {
+	trace := buildTrace(waitMillis, steps{"commit_vote": -190, "commit_certificate": waitMillis, "delivery": waitMillis})
+	trace.Rounds[0].Round, trace.PausedMillis = 2, pausedMillis
+	trace.Missing = map[explain.Cause][]protocol.MemberID{explain.CauseUnlinked: missing}
+	return trace
+}
+
+func TestMinorityOfAnswersBlamesNobody(t *testing.T) {
+	accusing, paused, healthy := buildDeliveredTrace(3000, 0, 1, 2), buildDeliveredTrace(3000, 2900), buildDeliveredTrace(10, 0)
+	for name, answers := range map[string][]*explain.Trace{
+		"others have no trace": {accusing, nil, nil}, "others were paused": {accusing, accusing, paused, paused, healthy}, "one of two was paused": {paused, healthy},
+	} {
+		actual := newCertifiedSubject(t).CombineTraces(answers...)
+		require.False(t, actual.IsLate, name)
+		require.NotContains(t, string(document.Encode(actual)), `"confirmed":true`, name)
+	}
+}
+
+func TestOwnPauseIsNamedAsCause(t *testing.T) {
+	paused := buildDeliveredTrace(3000, 2900)
+	paused.Rounds[0].LeaderlessReason = "timeout"
+	text := string(document.Encode(newCertifiedSubject(t).CombineTraces(paused).ListLines()))
+	require.Contains(t, text, "the nodes asked did not run, so")
+	require.NotRegexp(t, "commit votes|reported leaderless", text)
+}

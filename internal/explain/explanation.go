@@ -71,7 +71,8 @@ type Explanation struct {
 	// MissedSlotCount and LeaderlessRoundCount are proved by the certificate, and 0 without one. No slot before batch 1 is missed.
 	MissedSlotCount      int64  `json:"missed_slot_count"`
 	LeaderlessRoundCount uint64 `json:"leaderless_round_count"`
-	// TraceCount is the number of traces that count. With 0, WaitMillis and LateStep are unknown.
+	// NodeCount nodes have answered, and TraceCount of their traces count. Unless those are most, WaitMillis and LateStep are unknown.
+	NodeCount  int            `json:"node_count"`
 	TraceCount int            `json:"trace_count"`
 	WaitMillis *int64         `json:"wait_ms"`
 	IsLate     bool           `json:"late"`
@@ -84,7 +85,8 @@ type Explanation struct {
 	// Names holds the name of each member that the other fields mention.
 	Names map[protocol.MemberID]string `json:"names"`
 
-	subject *Subject
+	subject            *Subject
+	restsOnPausedNodes bool
 }
 
 // MissingEntry is a member that WitnessCount traces report as missing, most often for Cause.
@@ -92,7 +94,7 @@ type MissingEntry struct {
 	Member       protocol.MemberID `json:"member"`
 	Cause        Cause             `json:"cause"`
 	WitnessCount int               `json:"witness_count"`
-	// IsConfirmed is set if the witnesses are most of the traces.
+	// IsConfirmed is set if the witnesses are most of the nodes that have answered.
 	IsConfirmed bool `json:"confirmed"`
 }
 
@@ -107,21 +109,31 @@ func findMode[T cmp.Ordered](values []T) T {
 	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b T) int { return counts[a] - counts[b] })
 }
 
-// CombineTraces takes at most one trace of each node. Traces of paused nodes are left out if they are a minority.
-func (subject *Subject) CombineTraces(traces ...*Trace) *Explanation {
+// CombineTraces takes the answer of each node, which is nil if that has no trace. A finding needs most of all answers.
+// Paused nodes support none, unless too few others have a trace; the pause is then the cause.
+func (subject *Subject) CombineTraces(answers ...*Trace) *Explanation {
 	var pauses []int64
+	majorityCount := len(answers)/2 + 1
+	traces := slices.DeleteFunc(slices.Clone(answers), func(trace *Trace) bool { return trace == nil })
 	for _, trace := range traces {
 		if trace.PausedMillis > 0 {
 			pauses = append(pauses, trace.PausedMillis)
 		}
 	}
-	if running := slices.DeleteFunc(slices.Clone(traces), func(trace *Trace) bool { return trace.PausedMillis > 0 }); 2*len(running) > len(traces) {
-		traces = running
+	witnesses := slices.DeleteFunc(slices.Clone(traces), func(trace *Trace) bool { return trace.PausedMillis > 0 })
+	restsOnPausedNodes := len(witnesses) < majorityCount
+	if restsOnPausedNodes {
+		witnesses = traces
+	}
+	// Nodes keep only the late traces of an old batch, so a few traces say nothing about the other nodes.
+	if len(traces) < majorityCount {
+		traces = nil
 	}
 	verifier, parameters := subject.Verifier, subject.Verifier.MemberSet.Parameters
 	result := &Explanation{
-		Batch: subject.Parent.Batch + 1, DueUnixMillis: verifier.ComputeNextSlotStart(subject.Parent), IsCertified: subject.Certificate != nil, TraceCount: len(traces),
-		Rounds: subject.combineRounds(traces), Missing: subject.combineMissing(traces), Names: make(map[protocol.MemberID]string), subject: subject,
+		Batch: subject.Parent.Batch + 1, DueUnixMillis: verifier.ComputeNextSlotStart(subject.Parent), IsCertified: subject.Certificate != nil,
+		NodeCount: len(answers), TraceCount: len(witnesses), Rounds: subject.combineRounds(traces, majorityCount), Missing: subject.combineMissing(witnesses, majorityCount),
+		Names: make(map[protocol.MemberID]string), subject: subject, restsOnPausedNodes: restsOnPausedNodes,
 	}
 	if result.PausedNodeCount = len(pauses); len(pauses) > 0 {
 		result.PausedMillis = computeMedian(pauses)
@@ -136,10 +148,11 @@ func (subject *Subject) CombineTraces(traces ...*Trace) *Explanation {
 	combined := Trace{Rounds: result.Rounds, IsDelivered: result.IsCertified}
 	if len(traces) > 0 {
 		var waits []int64
-		for _, trace := range traces {
+		for _, trace := range witnesses {
 			waits = append(waits, trace.WaitMillis)
 		}
-		combined.WaitMillis = computeMedian(waits)
+		// Most nodes report at least this wait.
+		combined.WaitMillis = slices.Sorted(slices.Values(waits))[len(waits)-majorityCount]
 		result.WaitMillis, result.LateStep = &combined.WaitMillis, combined.FindLateStep(parameters)
 	}
 	result.IsLate = result.MissedSlotCount > 0 || combined.IsLate(parameters)
@@ -152,11 +165,11 @@ func (subject *Subject) CombineTraces(traces ...*Trace) *Explanation {
 	return result
 }
 
-// listRoundNumbers returns the rounds that the certificate proves, or else those that most of traceCount traces have.
-func (subject *Subject) listRoundNumbers(reports map[uint64][]*Round, traceCount int) (numbers []uint64) {
+// listRoundNumbers returns the rounds that the certificate proves, or else those that majorityCount traces have.
+func (subject *Subject) listRoundNumbers(reports map[uint64][]*Round, majorityCount int) (numbers []uint64) {
 	certificate := subject.Certificate
 	if certificate == nil {
-		return slices.DeleteFunc(slices.Sorted(maps.Keys(reports)), func(number uint64) bool { return 2*len(reports[number]) <= traceCount })
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(reports)), func(number uint64) bool { return len(reports[number]) < majorityCount })
 	}
 	for number := min(subject.FirstRound, certificate.Header.Round); number <= certificate.VoteRound; number++ {
 		if len(numbers) == MaxRoundCount/2 {
@@ -167,7 +180,7 @@ func (subject *Subject) listRoundNumbers(reports map[uint64][]*Round, traceCount
 	return numbers
 }
 
-func (subject *Subject) combineRounds(traces []*Trace) []*Round {
+func (subject *Subject) combineRounds(traces []*Trace, majorityCount int) []*Round {
 	reports := make(map[uint64][]*Round)
 	for _, trace := range traces {
 		for _, round := range trace.Rounds {
@@ -175,7 +188,7 @@ func (subject *Subject) combineRounds(traces []*Trace) []*Round {
 		}
 	}
 	rounds := []*Round{}
-	for _, number := range subject.listRoundNumbers(reports, len(traces)) {
+	for _, number := range subject.listRoundNumbers(reports, majorityCount) {
 		combined := &Round{Round: number, Coordinator: subject.GetCoordinator(number), StepMillis: make(map[Step]int64)}
 		offsets, reasons := make(map[Step][]int64), []string(nil)
 		for _, report := range reports[number] {
@@ -192,7 +205,7 @@ func (subject *Subject) combineRounds(traces []*Trace) []*Round {
 				combined.StepMillis[step] = slices.Sorted(slices.Values(offsets[step]))[len(traces)/2]
 			}
 		}
-		if 2*len(reasons) > len(traces) {
+		if len(reasons) >= majorityCount {
 			combined.LeaderlessReason = findMode(reasons)
 		}
 		rounds = append(rounds, combined)
@@ -200,7 +213,7 @@ func (subject *Subject) combineRounds(traces []*Trace) []*Round {
 	return rounds
 }
 
-func (subject *Subject) combineMissing(traces []*Trace) []MissingEntry {
+func (subject *Subject) combineMissing(traces []*Trace, majorityCount int) []MissingEntry {
 	causes := make(map[protocol.MemberID][]Cause)
 	for _, trace := range traces {
 		isCounted := make(map[protocol.MemberID]bool)
@@ -215,7 +228,7 @@ func (subject *Subject) combineMissing(traces []*Trace) []MissingEntry {
 	entries := []MissingEntry{}
 	for _, member := range subject.Verifier.MemberSet.Members {
 		if reported := causes[member.ID]; len(reported) > 0 {
-			entries = append(entries, MissingEntry{member.ID, findMode(reported), len(reported), 2*len(reported) > len(traces)})
+			entries = append(entries, MissingEntry{member.ID, findMode(reported), len(reported), len(reported) >= majorityCount})
 		}
 	}
 	return entries

@@ -24,8 +24,8 @@ const (
 	DefaultInterval = time.Hour
 	// MaxStampDelay limits the time from the end of an interval to its stamp, so that nobody writes an observation in hindsight.
 	MaxStampDelay = 24 * time.Hour
-	// MaxReleaseCount limits [Observation.Releases].
-	MaxReleaseCount = 32
+	// MaxReleaseCount limits [Observation.Releases]. It admits the running and the staged release of every member.
+	MaxReleaseCount = 2 * protocol.MaxMemberCount
 	maxRecordSize   = 1 << 20
 )
 

@@ -26,7 +26,7 @@ type Report struct {
 	From          string `json:"from"`
 	To            string `json:"to"`
 	IntervalCount int    `json:"interval_count"`
-	// UnknownIntervalCount further intervals have too few observers.
+	// UnknownIntervalCount further intervals have f + 1 to 2f observers.
 	UnknownIntervalCount int `json:"unknown_interval_count"`
 	// InvalidRecordCount records were ignored, one of them because of InvalidRecordError.
 	InvalidRecordCount int             `json:"invalid_record_count"`
@@ -98,7 +98,10 @@ func summarizeIntervals(trust *protocol.TrustStore, results []intervalResult) *R
 			report.InvalidRecordError = result.invalidErr.Error()
 		}
 		if result.rows == nil {
-			report.UnknownIntervalCount += min(1, len(result.observers))
+			// The faulty members alone can sign observations of any interval.
+			if result.set != nil && len(result.observers) > protocol.ComputeFaultLimit(len(result.set.Members)) {
+				report.UnknownIntervalCount++
+			}
 			continue
 		}
 		report.From, report.To = cmp.Or(report.From, document.FormatTime(result.interval.StartUnixMillis)), document.FormatTime(result.interval.GetEnd().UnixMilli())

@@ -106,6 +106,7 @@ func TestByzantineObserversMoveNoCellOutsideHonestRange(t *testing.T) {
 	}
 	report = buildReport(t, network, slices.Concat(records[:198], records[:198], buildHour(network, 0, 99, time.Minute, buildHonestRow)))
 	require.Equal(t, []int{0, 1}, []int{report.IntervalCount, report.UnknownIntervalCount}, "copies and second observations must not count")
+	require.Zero(t, buildReport(t, network, records[:99]).UnknownIntervalCount, "faulty members alone must add no interval")
 }
 
 func TestInvalidRecordDoesNotCount(t *testing.T) {

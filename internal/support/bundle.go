@@ -83,7 +83,7 @@ func WriteBundle(ctx context.Context, output io.Writer, configuration *config.Co
 	redactor, compressed := newRedactor(configuration), gzip.NewWriter(output)
 	archive := tar.NewWriter(compressed)
 	for _, name := range result.Files {
-		text := redactor.Replace(string(files[name]))
+		text := seedField.ReplaceAllString(redactor.Replace(string(files[name])), "${1}"+redactedText)
 		if err := archive.WriteHeader(&tar.Header{Name: "laketon-support/" + name, Mode: 0o600, Size: int64(len(text)), ModTime: time.Now().Truncate(time.Second)}); err != nil {
 			return nil, err
 		}
@@ -97,11 +97,20 @@ func WriteBundle(ctx context.Context, output io.Writer, configuration *config.Co
 // encodedSecret matches a seed in a key file, or a line of a PEM block.
 var encodedSecret = regexp.MustCompile(`[A-Za-z0-9+/=]{16,}`)
 
+// seedField matches a seed of any key file, such as an owner key, also inside a quoted string.
+var seedField = regexp.MustCompile(`(seed\\*"\s*:\s*\\*")[0-9A-Fa-f]{64}`)
+
+const redactedText = "[redacted]"
+
 // newRedactor skips the files that it cannot read, which check.json reports.
 func newRedactor(configuration *config.Config) *strings.Replacer {
-	keys, passphrase, _ := configuration.Unlocker.ReadKeyFile(configuration.KeyFile)
-	secrets := append(encodedSecret.FindAllString(string(keys), -1), passphrase)
-	keyFiles := []string{configuration.KeyFile, configuration.APIKeyFile}
+	keys, _, _ := configuration.Unlocker.ReadKeyFile(configuration.KeyFile)
+	secrets := encodedSecret.FindAllString(string(keys), -1)
+	if configuration.Unlocker != nil {
+		passphrase, _ := configuration.Unlocker.ReadPassphrase(configuration.KeyFile)
+		secrets = append(secrets, passphrase)
+	}
+	keyFiles := []string{configuration.KeyFile, configuration.APIKeyFile, filepath.Join(filepath.Dir(configuration.KeyFile), config.OwnerKeyFileName)}
 	if configuration.Signer != nil {
 		keyFiles = append(keyFiles, configuration.Signer.Channel.KeyFile)
 	}
@@ -116,7 +125,7 @@ func newRedactor(configuration *config.Config) *strings.Replacer {
 	var pairs []string
 	for _, secret := range secrets {
 		if secret != "" {
-			pairs = append(pairs, secret, "[redacted]")
+			pairs = append(pairs, secret, redactedText)
 		}
 	}
 	return strings.NewReplacer(pairs...)

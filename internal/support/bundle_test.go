@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -33,8 +34,12 @@ func TestBundleHasDiagnosticsAndNoSecret(t *testing.T) {
 		secrets = append(secrets, match[1], string(raw))
 	}
 	require.Len(t, secrets, 9)
+	const passphrase = "passphrase of another file"
+	withPassphrase := *configuration
+	withPassphrase.Unlocker = &config.Unlocker{ReadPassphrase: func(string) (string, error) { return passphrase, nil }}
+	configuration, secrets = &withPassphrase, append(secrets, passphrase, strings.Repeat("5e", 32))
 	logFile := filepath.Join(t.TempDir(), "node.log")
-	require.NoError(t, os.WriteFile(logFile, append([]byte("Bearer "+token+"\n"), keys...), 0o600))
+	require.NoError(t, os.WriteFile(logFile, fmt.Appendf(nil, "Bearer %s\n%s%s%s\nmsg=%q", token, keys, ownerKey, passphrase, `{"seed": "`+secrets[10]+`"}`), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(configuration.DataDirectory, "owner-copy.json"), ownerKey, 0o600))
 
 	readBundle := func(expectedErrorCount int) string {

@@ -3,11 +3,13 @@ package tsa
 import (
 	"context"
 	"crypto/rand"
+	"crypto/x509/pkix"
 	"encoding/asn1"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/big"
 	"net"
 	"net/http"
 	"strconv"
@@ -26,6 +28,16 @@ const (
 	maxConnectionCount = 2 * maxWaitingCount
 	transferTimeout    = 10 * time.Second
 )
+
+// request is TimeStampReq of RFC 3161, section 2.4.1. Package timestamp drops its version and the parameters of its algorithm.
+type request struct {
+	Version           int
+	Imprint           messageImprint
+	Policy            asn1.ObjectIdentifier `asn1:"optional"`
+	Nonce             *big.Int              `asn1:"optional"`
+	NeedsCertificates bool                  `asn1:"optional"`
+	Extensions        []pkix.Extension      `asn1:"optional,tag:0"`
+}
 
 // response is TimeStampResp of RFC 3161, section 2.4.2. Package timestamp cannot give a refusal a text.
 type response struct {
@@ -81,16 +93,16 @@ func (server *authority) handleRequest(writer http.ResponseWriter, request *http
 }
 
 func (server *authority) buildResponse(ctx context.Context, body []byte) response {
-	request, err := timestamp.ParseRequest(body)
-	if err != nil {
-		return newRefusal(timestamp.BadDataFormat, errors.New("expected a DER TimeStampReq with a SHA-256, SHA-384 or SHA-512 imprint"))
+	request := new(request)
+	if err := unmarshalExactly(body, request); err != nil || request.Version != 1 || len(request.Imprint.Digest) == 0 {
+		return newRefusal(timestamp.BadDataFormat, errors.New("expected a DER TimeStampReq of version 1 with a SHA-256, SHA-384 or SHA-512 imprint"))
 	}
-	subject := Subject{Algorithm: request.HashAlgorithm, Imprint: request.HashedMessage}
-	switch err := subject.checkImprint(); {
+	subject, err := newSubject(request.Imprint)
+	switch {
 	case err != nil:
 		return newRefusal(timestamp.BadAlgorithm, err)
-	case request.TSAPolicyOID != nil && !request.TSAPolicyOID.Equal(policyOID):
-		return newRefusal(timestamp.UnacceptedPolicy, fmt.Errorf("reqPolicy=%s, expected none or %s", request.TSAPolicyOID, policyOID))
+	case request.Policy != nil && !request.Policy.Equal(policyOID):
+		return newRefusal(timestamp.UnacceptedPolicy, fmt.Errorf("reqPolicy=%s, expected none or %s", request.Policy, policyOID))
 	case len(request.Extensions) > 0:
 		return newRefusal(timestamp.UnacceptedExtension, fmt.Errorf("extension=%s, expected none", request.Extensions[0].Id))
 	}
@@ -100,8 +112,10 @@ func (server *authority) buildResponse(ctx context.Context, body []byte) respons
 	err = server.batcher.stampDigest(ctx, subject.computeDigest(), func(receipt *document.Receipt) {
 		signed, signErr = server.signer.signToken(&Token{subject, time.UnixMilli(receipt.TimeUnixMillis), getAccuracy(receipt), document.Encode(receipt)}, request)
 	})
-	if errors.Is(err, errOverloaded) || ctx.Err() != nil {
+	if errors.Is(err, errOverloaded) {
 		return newRefusal(timestamp.SystemFailure, errOverloaded)
+	} else if ctx.Err() != nil {
+		return newRefusal(timestamp.SystemFailure, errors.New("the client has closed its connection, or the authority is stopping"))
 	} else if err != nil {
 		return server.reportFailure(timestamp.TimeNotAvailable, "no quorum certified the request", err)
 	}

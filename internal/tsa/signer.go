@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/digitorus/pkcs7"
-	"github.com/digitorus/timestamp"
 )
 
 var (
@@ -22,6 +21,14 @@ var (
 	tokenInfoOID            = asn1.ObjectIdentifier{1, 2, 840, 113549, 1, 9, 16, 1, 4}
 	signingCertificateV2OID = asn1.ObjectIdentifier{1, 2, 840, 113549, 1, 9, 16, 2, 47}
 )
+
+const timeLayout = "20060102150405.999Z"
+
+// contentInfo is from RFC 5652, section 3.
+type contentInfo struct {
+	Type    asn1.ObjectIdentifier
+	Content asn1.RawValue
+}
 
 // tokenInfo is TSTInfo of RFC 3161, section 2.4.2. Package timestamp would truncate its time to a second, which is four times the default accuracy.
 type tokenInfo struct {
@@ -74,7 +81,7 @@ func NewSigner(pair tls.Certificate, now time.Time) (*Signer, error) {
 		return nil, fmt.Errorf("the key is %s, expected RSA or ECDSA", leaf.PublicKeyAlgorithm)
 	}
 	signer := &Signer{chain, pair.PrivateKey}
-	_, err = signer.signToken(&Token{Subject: Subject{Algorithm: crypto.SHA256}, Time: now}, new(timestamp.Request))
+	_, err = signer.signToken(&Token{Subject: Subject{Algorithm: crypto.SHA256}, Time: now}, &request{Imprint: messageImprint{Algorithm: pkix.AlgorithmIdentifier{Algorithm: algorithmOIDs[crypto.SHA256]}}})
 	return signer, err
 }
 
@@ -84,14 +91,14 @@ func (signer *Signer) GetExpiry() time.Time {
 }
 
 // signToken returns the TimeStampToken for token.
-func (signer *Signer) signToken(token *Token, request *timestamp.Request) ([]byte, error) {
+func (signer *Signer) signToken(token *Token, request *request) ([]byte, error) {
 	for _, certificate := range signer.chain {
 		if token.Time.Before(certificate.NotBefore) || token.Time.After(certificate.NotAfter) {
 			return nil, fmt.Errorf("the certificate of %q is valid only from %s to %s", certificate.Subject,
 				certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339))
 		}
 	}
-	content, err := encodeTokenInfo(token, request.Nonce)
+	content, err := encodeTokenInfo(token, request.Imprint, request.Nonce)
 	if err != nil {
 		return nil, err
 	}
@@ -104,14 +111,23 @@ func (signer *Signer) signToken(token *Token, request *timestamp.Request) ([]byt
 	signed.GetSignedData().Version = 3 // RFC 5652, section 5.1
 	leafDigest := sha256.Sum256(signer.chain[0].Raw)
 	attribute := pkcs7.Attribute{Type: signingCertificateV2OID, Value: signingCertificateV2{[]certificateID{{leafDigest[:]}}}}
-	options := pkcs7.SignerInfoConfig{ExtraSignedAttributes: []pkcs7.Attribute{attribute}, SkipCertificates: !request.Certificates}
+	options := pkcs7.SignerInfoConfig{ExtraSignedAttributes: []pkcs7.Attribute{attribute}, SkipCertificates: !request.NeedsCertificates}
 	if err := signed.AddSignerChain(signer.chain[0], signer.key, signer.chain[1:], options); err != nil {
 		return nil, err
 	}
-	return signed.Finish()
+	if request.NeedsCertificates {
+		return signed.Finish()
+	}
+	// Finish would add an empty field of certificates, which RFC 3161 forbids.
+	encoded, err := asn1.Marshal(*signed.GetSignedData())
+	if err != nil {
+		return nil, err
+	}
+	return asn1.Marshal(contentInfo{pkcs7.OIDSignedData, asn1.RawValue{Class: asn1.ClassContextSpecific, IsCompound: true, Bytes: encoded}})
 }
 
-func encodeTokenInfo(token *Token, nonce *big.Int) ([]byte, error) {
+// encodeTokenInfo takes imprint, that of token, as the request encoded it.
+func encodeTokenInfo(token *Token, imprint messageImprint, nonce *big.Int) ([]byte, error) {
 	receipt, err := asn1.MarshalWithParams(string(token.Receipt), "utf8")
 	if err != nil {
 		return nil, err
@@ -119,9 +135,9 @@ func encodeTokenInfo(token *Token, nonce *big.Int) ([]byte, error) {
 	return asn1.Marshal(tokenInfo{
 		Version:      1,
 		Policy:       policyOID,
-		Imprint:      messageImprint{pkix.AlgorithmIdentifier{Algorithm: algorithmOIDs[token.Algorithm], Parameters: asn1.NullRawValue}, token.Imprint},
+		Imprint:      imprint,
 		SerialNumber: new(big.Int).SetBytes(token.SerialNumber[:]),
-		Time:         asn1.RawValue{Tag: asn1.TagGeneralizedTime, Bytes: token.Time.UTC().AppendFormat(nil, "20060102150405.999Z")},
+		Time:         asn1.RawValue{Tag: asn1.TagGeneralizedTime, Bytes: token.Time.UTC().AppendFormat(nil, timeLayout)},
 		Accuracy:     accuracy{token.Accuracy.Milliseconds() / 1000, token.Accuracy.Milliseconds() % 1000},
 		Nonce:        nonce,
 		Extensions:   []pkix.Extension{{Id: receiptOID, Value: receipt}},

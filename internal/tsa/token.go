@@ -2,6 +2,7 @@
 package tsa
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/sha256"
 	"crypto/x509/pkix"
@@ -71,41 +72,117 @@ func ParseToken(data []byte) (*Token, error) {
 	if _, err := asn1.Unmarshal(data, &outer); err != nil {
 		return nil, fmt.Errorf("expected a JSON document or a complete RFC 3161 token: %w", err)
 	}
-	parse := timestamp.ParseResponse
-	switch outer.First.Tag {
-	case asn1.TagOID:
-		parse = timestamp.Parse
-	case asn1.TagInteger:
+	if outer.First.Tag == asn1.TagInteger {
 		return nil, errors.New("the file begins like a time-stamp request, expected the authority's response")
 	}
-	parsed, err := parse(data)
+	content, err := readSignedContent(data, outer.First.Tag == asn1.TagOID)
 	if err != nil {
 		return nil, fmt.Errorf("expected an RFC 3161 token: %.200q", err.Error())
 	}
-	index := slices.IndexFunc(parsed.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(receiptOID) })
-	if index < 0 {
-		return nil, errors.New("the RFC 3161 token has no Laketon receipt, so only its authority's certificate can verify it")
-	}
-	var receipt string
-	if _, err := asn1.Unmarshal(parsed.Extensions[index].Value, &receipt); err != nil {
-		return nil, fmt.Errorf("decode the token's receipt: %w", err)
-	}
-	if parsed.SerialNumber.Sign() < 0 || parsed.SerialNumber.BitLen() > 8*serialNumberSize {
-		return nil, fmt.Errorf("the token's serial number is negative or longer than %d bytes", serialNumberSize)
-	}
-	token := &Token{Subject{Algorithm: parsed.HashAlgorithm, Imprint: parsed.HashedMessage}, parsed.Time, parsed.Accuracy, []byte(receipt)}
-	parsed.SerialNumber.FillBytes(token.SerialNumber[:])
-	return token, token.checkImprint()
+	return decodeTokenInfo(content)
 }
 
-func (subject *Subject) checkImprint() error {
-	if algorithmOIDs[subject.Algorithm] == nil {
-		return fmt.Errorf("hashAlgorithm=%s, expected SHA-256, SHA-384 or SHA-512", subject.Algorithm)
+func unmarshalExactly(data []byte, value any) error {
+	rest, err := asn1.Unmarshal(data, value)
+	if err == nil && len(rest) > 0 {
+		return fmt.Errorf("%d bytes follow the value, expected none", len(rest))
 	}
-	if len(subject.Imprint) != subject.Algorithm.Size() {
-		return fmt.Errorf("the %s imprint has %d bytes, expected %d", subject.Algorithm, len(subject.Imprint), subject.Algorithm.Size())
+	return err
+}
+
+// readSignedContent returns the TSTInfo in a response, or in a token if isBare is set.
+func readSignedContent(data []byte, isBare bool) ([]byte, error) {
+	if !isBare {
+		var parsed response
+		if err := unmarshalExactly(data, &parsed); err != nil {
+			return nil, err
+		}
+		if status := parsed.Status; status.Status != timestamp.Granted {
+			var text []byte
+			for _, line := range status.Text {
+				text = append(text, line.Bytes...)
+			}
+			return nil, fmt.Errorf("status=%d, expected 0: the authority refused the request: %s", int(status.Status), text)
+		}
+		data = parsed.Token.FullBytes
+	}
+	signed, err := pkcs7.Parse(data)
+	if err != nil {
+		return nil, err
+	}
+	if len(signed.Certificates) == 0 {
+		return signed.Content, checkContentDigest(signed)
+	}
+	// Package pkcs7 compares the validity with signingTime, the clock of the authority's host. Only the receipt's time counts.
+	for _, certificate := range signed.Certificates {
+		certificate.NotBefore, certificate.NotAfter = time.Time{}, time.Unix(1<<40, 0)
+	}
+	return signed.Content, signed.Verify()
+}
+
+// checkContentDigest is the part of the signature's check that needs no certificate.
+func checkContentDigest(signed *pkcs7.PKCS7) error {
+	var expected []byte
+	if err := signed.UnmarshalSignedAttribute(pkcs7.OIDAttributeMessageDigest, &expected); err != nil {
+		return err
+	}
+	algorithm, err := findAlgorithm(signed.Signers[0].DigestAlgorithm)
+	if err != nil {
+		return err
+	}
+	hasher := algorithm.New()
+	if hasher.Write(signed.Content); !bytes.Equal(hasher.Sum(nil), expected) {
+		return errors.New("the content does not have the signed digest")
 	}
 	return nil
+}
+
+// decodeTokenInfo accepts only what encodeTokenInfo writes.
+func decodeTokenInfo(content []byte) (*Token, error) {
+	var info tokenInfo
+	err := unmarshalExactly(content, &info)
+	index := slices.IndexFunc(info.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(receiptOID) })
+	if err != nil || index < 0 {
+		return nil, errors.New("the RFC 3161 token is altered or has no Laketon receipt, so only its authority's certificate can verify it")
+	}
+	var receipt string
+	if err := unmarshalExactly(info.Extensions[index].Value, &receipt); err != nil {
+		return nil, fmt.Errorf("decode the token's receipt: %w", err)
+	}
+	if info.SerialNumber.Sign() < 0 || info.SerialNumber.BitLen() > 8*serialNumberSize {
+		return nil, fmt.Errorf("the token's serial number is negative or longer than %d bytes", serialNumberSize)
+	}
+	token := &Token{Accuracy: time.Duration(info.Accuracy.Seconds)*time.Second + time.Duration(info.Accuracy.Millis)*time.Millisecond, Receipt: []byte(receipt)}
+	if token.Subject, err = newSubject(info.Imprint); err != nil {
+		return nil, err
+	}
+	info.SerialNumber.FillBytes(token.SerialNumber[:])
+	if token.Time, err = time.Parse(timeLayout, string(info.Time.Bytes)); err != nil {
+		return nil, fmt.Errorf("genTime=%.40q, expected a time in UTC", info.Time.Bytes)
+	}
+	if expected, err := encodeTokenInfo(token, info.Imprint, info.Nonce); err != nil || !bytes.Equal(content, expected) {
+		return nil, errors.New("the token's version, policy, accuracy or further fields are altered")
+	}
+	return token, nil
+}
+
+// findAlgorithm accepts absent and NULL parameters, as RFC 5754 requires.
+func findAlgorithm(identifier pkix.AlgorithmIdentifier) (crypto.Hash, error) {
+	for algorithm, oid := range algorithmOIDs {
+		if parameters := identifier.Parameters.FullBytes; oid.Equal(identifier.Algorithm) && (len(parameters) == 0 || bytes.Equal(parameters, asn1.NullBytes)) {
+			return algorithm, nil
+		}
+	}
+	return 0, fmt.Errorf("hashAlgorithm=%s, expected SHA-256, SHA-384 or SHA-512 without parameters", identifier.Algorithm)
+}
+
+// newSubject leaves the serial number zero.
+func newSubject(imprint messageImprint) (Subject, error) {
+	algorithm, err := findAlgorithm(imprint.Algorithm)
+	if err == nil && len(imprint.Digest) != algorithm.Size() {
+		err = fmt.Errorf("the %s imprint has %d bytes, expected %d", algorithm, len(imprint.Digest), algorithm.Size())
+	}
+	return Subject{Algorithm: algorithm, Imprint: imprint.Digest}, err
 }
 
 func getAccuracy(receipt *document.Receipt) time.Duration {

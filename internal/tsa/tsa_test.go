@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -173,4 +174,81 @@ func FuzzParseToken(f *testing.F) {
 			require.Len(t, token.Imprint, token.Algorithm.New().Size())
 		}
 	})
+}
+
+func TestResponsesFollowRFC3161(t *testing.T) {
+	server := newTestAuthority(t, buildReceipts, keepTemplate)
+	exchange := func(version int, algorithm asn1.ObjectIdentifier) (imprint []byte, answer response) {
+		sent := request{Version: version, Imprint: messageImprint{pkix.AlgorithmIdentifier{Algorithm: algorithm}, make([]byte, 32)}}
+		body, err := asn1.Marshal(sent)
+		require.NoError(t, err)
+		imprint, err = asn1.Marshal(sent.Imprint)
+		require.NoError(t, err)
+		return imprint, server.buildResponse(t.Context(), body)
+	}
+	imprint, granted := exchange(1, algorithmOIDs[crypto.SHA256])
+	require.True(t, bytes.Contains(granted.Token.FullBytes, imprint), "the imprint must keep its encoding")
+	var token struct {
+		Type   asn1.ObjectIdentifier
+		Fields []asn1.RawValue `asn1:"explicit,tag:0"`
+	}
+	require.NoError(t, unmarshalExactly(granted.Token.FullBytes, &token))
+	require.Len(t, token.Fields, 4, "the certificates must be absent")
+	_, err := ParseToken(granted.Token.FullBytes)
+	require.NoError(t, err)
+
+	_, refused := exchange(1, asn1.ObjectIdentifier{2, 16, 840, 1, 101, 3, 4, 2, 8})
+	require.Equal(t, 1, refused.Status.Failure.At(int(timestamp.BadAlgorithm)))
+	_, refused = exchange(2, algorithmOIDs[crypto.SHA256])
+	require.Equal(t, 1, refused.Status.Failure.At(int(timestamp.BadDataFormat)))
+}
+
+func TestTokenIsValidWhateverTheClockOfItsHost(t *testing.T) {
+	server := newTestAuthority(t, buildReceipts, func(c *x509.Certificate) {
+		c.NotBefore, c.NotAfter = certifiedTime.Add(-2*time.Hour), certifiedTime.Add(time.Second)
+	})
+	_, err := ParseToken(server.exchangeRequest(t, buildRequest(crypto.SHA256)))
+	require.NoError(t, err)
+}
+
+func fetchResponseWithoutCertificate(t *testing.T) []byte {
+	request := buildRequest(crypto.SHA256)
+	request.Certificates = false
+	return newTestAuthority(t, buildReceipts, keepTemplate).exchangeRequest(t, request)
+}
+
+func TestAlteredTokenIsRefusedWithoutCertificate(t *testing.T) {
+	encoded := fetchResponseWithoutCertificate(t)
+	content, err := readSignedContent(encoded, false)
+	require.NoError(t, err)
+	statusOffset, contentOffset := bytes.Index(encoded, []byte{0x30, 3, 2, 1, 0})+4, bytes.Index(encoded, content)
+	for offset := range encoded {
+		if offset == statusOffset || offset >= contentOffset && offset < contentOffset+len(content) {
+			altered := bytes.Clone(encoded)
+			altered[offset] ^= 0xff
+			_, err := ParseToken(altered)
+			require.Error(t, err, "offset=%d", offset)
+		}
+	}
+	// A forger can also recompute the signed digest.
+	for name, alterInfo := range map[string]func(*tokenInfo){
+		"version":  func(info *tokenInfo) { info.Version = 2 },
+		"policy":   func(info *tokenInfo) { info.Policy = receiptOID },
+		"accuracy": func(info *tokenInfo) { info.Accuracy.Seconds += 1 << 55 },
+	} {
+		var info tokenInfo
+		require.NoError(t, unmarshalExactly(content, &info))
+		alterInfo(&info)
+		altered, err := asn1.Marshal(info)
+		require.NoError(t, err)
+		_, err = decodeTokenInfo(altered)
+		require.ErrorContains(t, err, "altered", name)
+	}
+}
+
+func TestKnownIssueSignatureOfTokenWithoutCertificateIsUnchecked(t *testing.T) {
+	encoded := fetchResponseWithoutCertificate(t)
+	encoded[len(encoded)-1] ^= 1
+	_, err := ParseToken(encoded)
+	knownissue.RequireReproduced(t, err == nil)
 }

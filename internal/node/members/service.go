@@ -122,6 +122,10 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 		applicantKey: applicantKey, readinessWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	service.failureReports.Interval = time.Second / claimRate
+	changes, err := openChangeArchive(config.StateFiles, settings.DataDirectory)
+	if err != nil {
+		config.Logger.Error("the approvals of a change are lost; copy each file from a backup or another member, or remove its line from approved-changes.index", "error", err)
+	}
 	hasFailed := false
 	service.manager = membership.New(membership.Config{
 		Trust: config.Trust, Self: config.Identity.ID, GenesisAddresses: config.GenesisAddresses, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -142,7 +146,7 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 			return protocol.Signature{}, false
 		},
 		ArchiveChange: func(change *protocol.ApprovedChange) {
-			if err := archiveChange(config.StateFiles, settings.DataDirectory, change); err != nil {
+			if err := changes.addChange(change); err != nil {
 				config.Logger.Error("the approvals of a change are not stored; copy them from another member", "change", change.ComputeHash(), "error", err)
 			}
 		},

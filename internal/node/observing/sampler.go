@@ -23,13 +23,13 @@ const (
 
 // memberSamples holds one member's samples of one interval.
 type memberSamples struct {
-	sums, counts [observation.ColumnRelease]float64
-	releases     [2]observation.Release
+	Sums, Counts [observation.ColumnRelease]float64
+	Releases     [2]observation.Release
 }
 
 type intervalSamples struct {
-	interval observation.Interval
-	members  map[protocol.MemberID]memberSamples
+	Interval observation.Interval
+	Members  map[protocol.MemberID]memberSamples
 }
 
 type request struct {
@@ -38,10 +38,10 @@ type request struct {
 }
 
 func (service *Service) addSampleLocked(id protocol.MemberID, column observation.Column, value float64) {
-	samples := service.members[id]
-	samples.sums[column] += value
-	samples.counts[column]++
-	service.members[id] = samples
+	samples := service.current.Members[id]
+	samples.Sums[column] += value
+	samples.Counts[column]++
+	service.current.Members[id] = samples
 }
 
 func convertToShare(isSet bool) float64 {
@@ -93,9 +93,9 @@ func (service *Service) HandleMessage(from protocol.MemberID, body wire.Body) {
 }
 
 func (service *Service) setReleasesLocked(id protocol.MemberID, releases [2]observation.Release) {
-	samples := service.members[id]
-	samples.releases = releases
-	service.members[id] = samples
+	samples := service.current.Members[id]
+	samples.Releases = releases
+	service.current.Members[id] = samples
 }
 
 // sampleMembers does nothing at a node with fewer than f links, such as a standby, whose view says nothing about the others.
@@ -127,11 +127,11 @@ func (service *Service) sampleMembers(tickCount int) {
 	config.SendMessage(&wire.Message{Body: &wire.ReleaseRequest{ClockRequest: wire.ClockRequest{Nonce: sent.nonce}}}, recipients...)
 }
 
-// buildObservation keeps the most frequent valid releases. The others count as unknown.
+// buildObservation lists the valid releases, the most frequent first. The others count as unknown.
 func (samples *intervalSamples) buildObservation(self protocol.MemberID, verifier *protocol.Verifier) observation.Observation {
 	counts := make(map[observation.Release]int)
-	for _, member := range samples.members {
-		for _, release := range member.releases {
+	for _, member := range samples.Members {
+		for _, release := range member.Releases {
 			if release.IsValid() {
 				counts[release]++
 			}
@@ -141,20 +141,20 @@ func (samples *intervalSamples) buildObservation(self protocol.MemberID, verifie
 	releases = releases[:min(len(releases), observation.MaxReleaseCount)]
 	rows := make([]observation.Row, verifier.GetMemberCount())
 	for index := range rows {
-		member, row := samples.members[verifier.MemberSet.Members[index].ID], &rows[index]
+		member, row := samples.Members[verifier.MemberSet.Members[index].ID], &rows[index]
 		for column := range row {
 			row[column] = observation.Unknown
 		}
-		for column, count := range member.counts {
+		for column, count := range member.Counts {
 			if count > 0 {
-				row[column] = int32(min(max(math.Round(member.sums[column]/count), -math.MaxInt32), math.MaxInt32))
+				row[column] = int32(min(max(math.Round(member.Sums[column]/count), -math.MaxInt32), math.MaxInt32))
 			}
 		}
-		for offset, release := range member.releases {
+		for offset, release := range member.Releases {
 			if releaseIndex := slices.Index(releases, release); releaseIndex >= 0 {
 				row[int(observation.ColumnRelease)+offset] = int32(releaseIndex)
 			}
 		}
 	}
-	return observation.Observation{Interval: samples.interval, Observer: self, MemberSetHash: verifier.MemberSetHash, Releases: releases, Cells: observation.EncodeRows(rows)}
+	return observation.Observation{Interval: samples.Interval, Observer: self, MemberSetHash: verifier.MemberSetHash, Releases: releases, Cells: observation.EncodeRows(rows)}
 }

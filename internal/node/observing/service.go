@@ -53,12 +53,17 @@ type Config struct {
 type Service struct {
 	config    Config
 	directory string
-	finished  chan *intervalSamples
+	// hasPending signals an addition to pending.
+	hasPending chan struct{}
+	// fileMutex orders the writes of the samples file.
+	fileMutex sync.Mutex
 	// releases holds the running and the staged release.
 	releases atomic.Pointer[[2]observation.Release]
 
-	mutex        sync.Mutex
-	members      map[protocol.MemberID]memberSamples
+	mutex sync.Mutex
+	// current is being sampled, and pending holds the finished intervals that await their stamp.
+	current      *intervalSamples
+	pending      []*intervalSamples
 	requests     map[protocol.MemberID]request
 	requestCount int
 }
@@ -66,9 +71,11 @@ type Service struct {
 // New returns a service. The caller runs [Service.RunSamples] and [Service.RunStamps].
 func New(config Config) *Service {
 	service := &Service{
-		config: config, directory: filepath.Join(config.DataDirectory, "observations"), finished: make(chan *intervalSamples, maxPendingCount),
-		members: make(map[protocol.MemberID]memberSamples), requests: make(map[protocol.MemberID]request),
+		config: config, directory: filepath.Join(config.DataDirectory, "observations"), hasPending: make(chan struct{}, 1),
+		requests: make(map[protocol.MemberID]request),
 	}
+	service.loadSamples()
+	service.advanceInterval()
 	service.readReleases()
 	return service
 }
@@ -95,50 +102,87 @@ func (service *Service) readWallClock() time.Time {
 	return time.Unix(0, service.config.ReadClock().UnixNanos)
 }
 
-// RunSamples samples until ctx ends. An interval yields no observation unless the node has sampled at least half of it.
-func (service *Service) RunSamples(ctx context.Context) {
-	interval := service.config.Interval
-	tickCount := int(interval / service.getTickInterval())
-	for start := service.readWallClock().Truncate(interval); channels.WaitForDelay(ctx, service.getTickInterval()); {
-		if next := service.readWallClock().Truncate(interval); !next.Equal(start) {
-			service.mutex.Lock()
-			samples := &intervalSamples{observation.Interval{StartUnixMillis: start.UnixMilli(), DurationMillis: uint32(interval.Milliseconds())}, service.members}
-			service.members, start = make(map[protocol.MemberID]memberSamples), next
-			service.mutex.Unlock()
-			if 2*int(samples.members[service.config.Self].counts[observation.ColumnLinkedShare]) >= tickCount && len(service.finished) < maxPendingCount {
-				service.finished <- samples
-			}
-		}
-		service.readReleases()
-		service.sampleMembers(tickCount)
+func (service *Service) getTickCount() int {
+	return int(service.config.Interval / service.getTickInterval())
+}
+
+// advanceInterval makes the present interval the current one. The previous yields no observation unless the node has sampled at least half of it.
+func (service *Service) advanceInterval() (isAdvanced bool) {
+	duration := service.config.Interval
+	present := observation.Interval{StartUnixMillis: service.readWallClock().Truncate(duration).UnixMilli(), DurationMillis: uint32(duration.Milliseconds())}
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	previous := service.current
+	if previous != nil && previous.Interval == present {
+		return false
 	}
+	service.current = &intervalSamples{present, make(map[protocol.MemberID]memberSamples)}
+	if previous != nil && 2*int(previous.Members[service.config.Self].Counts[observation.ColumnLinkedShare]) >= service.getTickCount() && len(service.pending) < maxPendingCount {
+		service.pending = append(service.pending, previous)
+		channels.TrySend(service.hasPending, struct{}{})
+	}
+	return true
+}
+
+// RunSamples samples until ctx ends. It saves the samples then, and at both ticks around the end of an interval.
+func (service *Service) RunSamples(ctx context.Context) {
+	defer service.saveSamples()
+	for interval, tickInterval := service.config.Interval, service.getTickInterval(); channels.WaitForDelay(ctx, tickInterval); {
+		isAdvanced := service.advanceInterval()
+		service.readReleases()
+		service.sampleMembers(service.getTickCount())
+		if now := service.readWallClock(); isAdvanced || now.Add(tickInterval).Truncate(interval).After(now) {
+			service.saveSamples()
+		}
+	}
+}
+
+func (service *Service) getOldestPending() *intervalSamples {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	if len(service.pending) == 0 {
+		return nil
+	}
+	return service.pending[0]
 }
 
 // RunStamps signs, stamps and stores each finished interval until ctx ends.
 func (service *Service) RunStamps(ctx context.Context) {
 	for {
-		select {
-		case <-ctx.Done():
+		samples := service.getOldestPending()
+		if samples == nil && channels.WaitForSignal(ctx, service.hasPending) {
+			continue
+		} else if samples == nil || !service.stampSamples(ctx, samples) {
 			return
-		case samples := <-service.finished:
-			for attempt := 1; service.readWallClock().Sub(samples.interval.GetEnd()) < observation.MaxStampDelay; attempt++ {
-				err := service.storeObservation(ctx, samples)
-				if err == nil || !channels.WaitForDelay(ctx, service.getTickInterval()) {
-					break
-				}
-				// A handover makes one attempt fail.
-				if attempt == 3 {
-					service.config.Logger.Warn("cannot store an observation for the service report; the node keeps trying", "error", err)
-				}
-			}
-			// A stamp has confirmed this time, if the file exists, so a wrong clock deletes nothing.
-			if start := time.UnixMilli(samples.interval.StartUnixMillis); len(service.listFiles(start, samples.interval.GetEnd())) > 0 {
-				for _, path := range service.listFiles(time.Time{}, start.Add(-retention)) {
-					_ = os.Remove(path) // The next interval tries again.
-				}
-			}
+		}
+		service.mutex.Lock()
+		service.pending = service.pending[1:]
+		service.mutex.Unlock()
+		service.saveSamples()
+	}
+}
+
+// stampSamples returns false if ctx ends before the observation of samples is stored or too old.
+func (service *Service) stampSamples(ctx context.Context, samples *intervalSamples) bool {
+	start, end := time.UnixMilli(samples.Interval.StartUnixMillis), samples.Interval.GetEnd()
+	for attempt := 1; len(service.listFiles(start, end)) == 0; attempt++ {
+		if service.readWallClock().Sub(end) >= observation.MaxStampDelay {
+			return true
+		}
+		err := service.storeObservation(ctx, samples)
+		if err != nil && !channels.WaitForDelay(ctx, service.getTickInterval()) {
+			return false
+		}
+		// A handover makes one attempt fail.
+		if err != nil && attempt == 3 {
+			service.config.Logger.Warn("cannot store an observation for the service report; the node keeps trying", "error", err)
 		}
 	}
+	// A stamp has confirmed this time, so a wrong clock deletes nothing.
+	for _, path := range service.listFiles(time.Time{}, start.Add(-retention)) {
+		_ = os.Remove(path) // The next interval tries again.
+	}
+	return true
 }
 
 func (service *Service) storeObservation(ctx context.Context, samples *intervalSamples) (err error) {
@@ -169,7 +213,7 @@ func (service *Service) storeObservation(ctx context.Context, samples *intervalS
 	if err := atomicfile.MakeDirectory(service.directory, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(service.directory, time.UnixMilli(samples.interval.StartUnixMillis).UTC().Format(fileNameLayout))
+	path := filepath.Join(service.directory, time.UnixMilli(samples.Interval.StartUnixMillis).UTC().Format(fileNameLayout))
 	return atomicfile.WriteFile(path, observation.Framing.AppendRecord(nil, codec.Encode(record)), 0o600)
 }
 

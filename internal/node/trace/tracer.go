@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -66,6 +67,8 @@ type Tracer struct {
 	open *explain.Trace
 	// checkedAt is the monotonic time of the latest update.
 	checkedAt time.Duration
+	// resumedAtUnixMillis is the end of the latest pause, or the start of the process. pauseMillis is how long it did not run before.
+	resumedAtUnixMillis, pauseMillis int64
 	// storedWaitMillis is the wait of open when it was last stored, or 0.
 	storedWaitMillis int64
 	// subject is that of the latest batch that needed one.
@@ -75,6 +78,7 @@ type Tracer struct {
 // NewTracer reads no file. The caller runs [Tracer.RunUpdates].
 func NewTracer(config Config) *Tracer {
 	tracer := &Tracer{config: config, presence: newPresence(config), store: newStore(config)}
+	tracer.resumedAtUnixMillis, tracer.pauseMillis = config.ReadClock().GetUnixMillis(), math.MaxInt64
 	tracer.openBatch(config.Head, nil)
 	return tracer
 }
@@ -149,6 +153,7 @@ func (tracer *Tracer) updateTraces(isStopping bool) *explain.Trace {
 	var pausedMillis int64
 	if delay := now.Monotonic - tracer.checkedAt - tickInterval - tracer.store.takeWriteDuration(); tracer.checkedAt != 0 && delay > minPauseDuration {
 		pausedMillis = delay.Milliseconds()
+		tracer.resumedAtUnixMillis, tracer.pauseMillis = now.GetUnixMillis(), pausedMillis
 	}
 	tracer.checkedAt = now.Monotonic
 
@@ -275,6 +280,10 @@ func (tracer *Tracer) completeTrace(waitMillis int64, certificate *protocol.Lead
 	}
 	trace, rounds, set := *tracer.open, tracer.open.Rounds, tracer.subject.Verifier.MemberSet
 	trace.WaitMillis, trace.IsDelivered, trace.Rounds = max(0, waitMillis), certificate != nil, make([]*explain.Round, len(rounds))
+	// Every batch that was due before the node resumed has waited for that.
+	if certificate != nil {
+		trace.PausedMillis = max(trace.PausedMillis, min(tracer.pauseMillis, tracer.resumedAtUnixMillis-trace.DueUnixMillis, trace.WaitMillis))
+	}
 	for index, round := range rounds {
 		trace.Rounds[index] = &explain.Round{
 			Round: round.Round, Coordinator: tracer.subject.GetCoordinator(round.Round), LeaderlessReason: round.LeaderlessReason, StepMillis: maps.Clone(round.StepMillis),
