@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -212,7 +213,7 @@ func checkChangeCanWork(current, next *protocol.MemberSet, change *protocol.Chan
 			joining = append(joining, participant{member, change.Joining[len(joining)].AddressRecord.Address})
 		}
 	}
-	return checkParticipants(staying, joining)
+	return cmp.Or(membership.CheckJoiningKeys(current, change), checkParticipants(staying, joining))
 }
 
 // describeSharedAddresses only warns, because a member could announce a joiner's address in order to block its admission.

@@ -152,7 +152,7 @@ func (requests *pool) checkChange(change *protocol.ApprovedChange, headTimeUnixM
 	if change.ExpiryUnixMillis <= headTimeUnixMillis {
 		return fmt.Errorf("%w: it expired at time=%d, and the latest certified time is %d", protocol.ErrInvalidChange, change.ExpiryUnixMillis, headTimeUnixMillis)
 	}
-	return requests.verifier.CheckApprovers(change.Approvals)
+	return cmp.Or(CheckJoiningKeys(requests.verifier.MemberSet, &change.Change), requests.verifier.CheckApprovers(change.Approvals))
 }
 
 func (requests *pool) verifyRecord(record *protocol.MemberRecord, result *requestState) error {

@@ -44,12 +44,25 @@ func (table *readinessTable) checkChange(current *protocol.MemberSet, change *pr
 	if !needsReadiness(change) {
 		return nil
 	}
+	if err := CheckJoiningKeys(current, &change.Change); err != nil {
+		return err
+	}
 	for _, applicant := range change.Joining {
 		if !table.hasSigner(applicant.IdentityKey) {
 			return fmt.Errorf("the node of joining member %q at %s has not signed its readiness", applicant.Name, applicant.AddressRecord.Address)
 		}
 	}
 	return checkNextQuorum(current, &change.Change, "readyCount", func(member *protocol.Member) bool { return table.hasSigner(member.IdentityKey) })
+}
+
+// CheckJoiningKeys refuses a joiner with the identity key of a leaver. The leaver's node would sign its readiness, but never vote under the new id.
+func CheckJoiningKeys(current *protocol.MemberSet, change *protocol.Change) error {
+	for _, applicant := range change.Joining {
+		if slices.ContainsFunc(current.Members, func(member protocol.Member) bool { return member.IdentityKey == applicant.IdentityKey }) {
+			return fmt.Errorf("%w: joining member %q has the identity key of a current member, expected new keys from 'laketon keygen --join'", protocol.ErrInvalidChange, applicant.Name)
+		}
+	}
+	return nil
 }
 
 // checkNextQuorum returns nil if the joiners of change, with the staying members that satisfy isCounted, are a quorum of its set.

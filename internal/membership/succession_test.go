@@ -214,3 +214,14 @@ func TestAddressFromBeforeRotationSurvivesRestart(t *testing.T) {
 	m.advanceSlot()
 	require.Equal(t, expected, New(m.config, m.now, m.state).GetAddress(1))
 }
+
+func TestLeaverCannotJoinWithItsCurrentKeys(t *testing.T) {
+	c := newTestCluster(t, 1)
+	change := c.BuildSuccession(testnet.Edit{Leaving: idList{6}, JoinCount: 1}).Change
+	change.Joining[0] = protocol.Applicant{MemberRecord: c.Verifier.MemberSet.FindMember(6).MemberRecord, AddressRecord: c.Keys[6].SignAddress("127.0.0.1:7000", 0)}
+	for owner := range change.Approvals {
+		change.Approvals[owner] = c.Owners[owner].SignApproval(&change.Change)
+	}
+	require.ErrorContains(t, c.running[0].SubmitRequests(&wire.SetRequests{Change: change}), "keygen --join")
+	require.ErrorContains(t, new(readinessTable).checkChange(c.Verifier.MemberSet, change), "keygen --join")
+}

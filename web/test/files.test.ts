@@ -126,6 +126,37 @@ testInBrowsers("verifying files", async (context, page) => {
     for (const { text } of actual.slice(1)) assert.match(text, /It is the original of "stamps.json"/);
   });
 
+  await context.test("an escaped key does not make a forged certificate an original", async () => {
+    const forged = certificate.replace(/"batch":\s*2/, '"batch":3').replace('"encoded"', '"\\u0065ncoded"');
+    assert.deepEqual(await listOutcomes({ "i1.json": await stampContents(url, forged), "i2.json": forged }), ["valid", "refused"]);
+  });
+
+  await context.test("an original may share keys and names with a document", async () => {
+    const invoice = '{"type":"receipt","invoice":17,"attachment":{"name":"a.pdf","encoded":"JVBERi0x"}}';
+    const originals = { "j1.json": invoice, "j2.json": '{"type":"checkpoint","network_id":"visa-eu"}', "genesis.json": '{"chain_id":7}' };
+    const actual = await listOutcomes({ ...originals, "j3.json": invoice.replace("17", "18"), "j4.json": await stampContents(url, ...Object.values(originals)) });
+    assert.deepEqual(actual, ["matched", "matched", "matched", "mismatched", "valid"]);
+  });
+
+  await context.test("a receipt says which dropped document it is for, if any", async () => {
+    const [ofGenesis, ofOther] = [await stampContents(url, genesis), await stampContents(url, "other")];
+    const [both, other] = await verifyFiles(page, { "k1.json": ofOther + ofGenesis, "k2.json": ofOther, "k3.json": genesis });
+    assert.match(both!.text, new RegExp(`for the dropped file "k3.json", by this document: [^]*${createHash("sha256").update(genesis).digest("hex")}`));
+    assert.match(other!.text, /it is for none of the dropped files/);
+  });
+
+  await context.test("an RFC 3161 token and its original are not checked", async () => {
+    assert.deepEqual(await listOutcomes({ "l1.tsr": Buffer.from([0x30, 0x82, 1, 0, ...Array(256).fill(0)]), "l2.txt": "contract" }), ["failed", "failed"]);
+  });
+
+  await context.test("a number outside the range of batches is an input error", async () => {
+    for (const text of ["0", "1".repeat(23)]) {
+      await page.fill("#lookup-text", text);
+      await page.press("#lookup-text", "Enter");
+      await waitForText(page, "#lookup-result", /Input error[^]*from 1 to/);
+    }
+  });
+
   await context.test("handovers count for later drops only if their own had no refusal", async () => {
     const [handovers, later] = [readSample("handovers.json"), readSample("certificate-later-set.json")];
     assert.deepEqual(await listOutcomes({ "sample.json": readSample("genesis.json"), "disputed.json": handovers, "invalid.json": "{}" }), ["loaded", "valid", "refused"]);
@@ -158,6 +189,15 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.deepEqual(await listOutcomes(offlineFiles), ["valid", "valid", "valid", "loaded"]);
     assert.match(await page.locator("#verdict-summary").innerText(), /supplied no handovers/);
   }));
+
+  await context.test("an open explanation follows the node's answers", async () => {
+    await page.route("**/v1/traces/1", (route) => route.abort());
+    await page.fill("#explain input", "1");
+    await page.press("#explain input", "Enter");
+    await waitForText(page, "#explanation", /No explanation of batch 1/);
+    await page.route("**/v1/traces/1", (route) => route.fulfill({ json: { explanation: [{ label: "batch", text: "certified since" }] } }));
+    await waitForText(page, "#explanation", /certified since/);
+  });
 
   await context.test("the first check works after the node has stopped, with single handovers in any order", async () => {
     await page.reload();

@@ -17,27 +17,43 @@ const MAX_BUNDLE_SIZE = 1 << 20;
 const HANDOVERS_TIMEOUT_MS = 2000;
 const MAX_LINE_COUNT = 20;
 
-type Kind = "genesis" | "checkpoint" | "document" | "other";
+type Kind = "genesis" | "checkpoint" | "document" | "token" | "other";
 
-/** Only selects the function of verification; the verifier parses the file again, strictly. */
-async function classifyFile(file: File): Promise<{ kind: Kind; hasNetworkFields: boolean; hasDigest: boolean }> {
-  const content = await readContent(file).catch(() => new Uint8Array());
-  if (isBundle(content)) return { kind: "document", hasNetworkFields: true, hasDigest: false };
-  const text = decodeText(content.subarray(0, MAX_DOCUMENT_SIZE));
-  const type = /"type"\s*:\s*"(\w+)"/.exec(text)?.[1];
-  const traits = { hasNetworkFields: /"(network_id|encoded)"/.test(text), hasDigest: /"type"\s*:\s*"(receipt|seal|entry_proof)"/.test(text) && text.includes('"encoded"') };
-  if (type === "checkpoint" || type === "genesis") return { kind: type, ...traits };
-  if (text.includes('"encoded"')) return { kind: "document", ...traits };
-  // The node's genesis must not stand in for an empty or damaged one of the user's.
-  return { kind: file.name === "genesis.json" ? "genesis" : "other", ...traits };
+const DOCUMENT_TYPE_PATTERN = /"type"\s*:\s*"(certificate|round|receipts?|seal|entry_proof|evidence|evidence_list|handovers?)"/;
+
+function isJSONObject(text: string): boolean {
+  try {
+    return Object.keys(JSON.parse(text)).length > 0;
+  } catch {
+    return false;
+  }
 }
 
-/** Beside a receipt, seal or entry proof, a "type" field alone does not make an original file a genesis or a checkpoint. */
+/** Only selects the function of verification; the verifier parses the file again, strictly. A malformed document must keep its kind, so this searches the text. */
+async function classifyFile(file: File): Promise<{ kind: Kind; mayBeOriginal: boolean; hasDigest: boolean }> {
+  const content = await readContent(file).catch(() => new Uint8Array());
+  if (isBundle(content)) return { kind: "document", mayBeOriginal: false, hasDigest: false };
+  // A DER sequence of over 255 bytes, as every RFC 3161 token is.
+  if (content[0] === 0x30 && content[1] === 0x82) return { kind: "token", mayBeOriginal: false, hasDigest: false };
+  const rawText = decodeText(content.subarray(0, MAX_DOCUMENT_SIZE));
+  const text = rawText.replace(/\\u(00[0-7][0-9a-f])/gi, (_, code: string) => String.fromCharCode(parseInt(code, 16)));
+  const [type, hasEncoding] = [/"type"\s*:\s*"(\w+)"/.exec(text)?.[1], /"encoded"\s*:\s*"[0-9a-f]{32}/i.test(text)];
+  if (type !== "checkpoint" && type !== "genesis" && hasEncoding && DOCUMENT_TYPE_PATTERN.test(text)) {
+    return { kind: "document", mayBeOriginal: false, hasDigest: /"type"\s*:\s*"(receipt|seal|entry_proof)"/.test(text) };
+  }
+  // The node's genesis must not stand in for an empty or damaged one of the user's.
+  const isNamedGenesis = file.name === "genesis.json";
+  const kind = type === "checkpoint" || type === "genesis" ? type : isNamedGenesis ? "genesis" : "other";
+  const hasNetworkFields = hasEncoding || /"(network_id|identity_key)"\s*:\s*"[0-9a-f]{64}"/i.test(text);
+  return { kind, mayBeOriginal: !hasNetworkFields && (!isNamedGenesis || isJSONObject(rawText)), hasDigest: false };
+}
+
+/** Beside a receipt, seal or entry proof, a "type" field or a name alone does not make an original file a genesis or a checkpoint. */
 async function classifyFiles(files: File[]): Promise<Map<File, Kind>> {
   const classified = [];
   for (const file of files) classified.push({ file, ...(await classifyFile(file)) });
   const mayHaveOriginal = classified.some(({ hasDigest }) => hasDigest);
-  return new Map(classified.map(({ file, kind, hasNetworkFields }) => [file, mayHaveOriginal && !hasNetworkFields && file.name !== "genesis.json" ? "other" : kind]));
+  return new Map(classified.map(({ file, kind, mayBeOriginal }) => [file, mayHaveOriginal && mayBeOriginal ? "other" : kind]));
 }
 
 async function readDroppedFile(file: File): Promise<Uint8Array> {
@@ -69,11 +85,12 @@ function summarizeFile(fileName: string, verdicts: Verdict[], success: FileVerdi
 /** Verifies the files of one drop: a genesis first, then a checkpoint, then the rest, which must fit one history. */
 export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
   const kinds = await classifyFiles(files);
-  const readFiles = (kind: string) => Promise.all(files.filter((file) => kinds.get(file) === kind).map(async (file) => ({ name: file.name, content: await readContent(file) })));
+  const readFiles = (kind: string) => Promise.all(files.filter((file) => kinds.get(file) === kind).map(async (file) => ({ file, name: file.name, content: await readContent(file) })));
   const [genesisFiles, checkpointFiles] = [await readFiles("genesis"), await readFiles("checkpoint")];
   const loaded = trust.replaceGenesis(genesisFiles, checkpointFiles);
-  const verdicts = [...genesisFiles, ...checkpointFiles].map(({ name }) => summarizeFile(name, loaded.splice(0, 1), "loaded"));
-  const remainingFiles = files.filter((file) => kinds.get(file) === "document" || kinds.get(file) === "other");
+  const roots = [...genesisFiles, ...checkpointFiles].map(({ file }) => ({ file, verdict: summarizeFile(file.name, loaded.splice(0, 1), "loaded"), claims: [], isDocument: true }));
+  const verdicts = roots.map(({ verdict }) => verdict);
+  const remainingFiles = files.filter((file) => !roots.some((root) => root.file === file));
   const reportFailure = (file: File, error: unknown) => verdicts.push({ fileName: file.name, outcome: "failed", text: formatError(error) });
   await trust.loadStore().catch((error) => remainingFiles.forEach((file) => reportFailure(file, error)));
   if (!trust.store || remainingFiles.length === 0) return { verdicts, caveat: "" };
@@ -86,10 +103,15 @@ export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: 
   const results = [...contents.keys()].map((file, index) => {
     const fileVerdicts = checked[index] ?? [];
     const verdict = summarizeFile(file.name, fileVerdicts, "valid");
-    const digests = verdict.outcome === "valid" ? fileVerdicts.flatMap((valid) => (valid.isValid && valid.digests) || []) : [];
-    return { file, verdict, digests, isDocument: kinds.get(file) === "document" };
+    const claims = verdict.outcome === "valid" ? fileVerdicts.flatMap((valid) => (valid.isValid && valid.digests?.length ? [{ digests: valid.digests, summary: valid.summary }] : [])) : [];
+    return { file, verdict, claims, isDocument: kinds.get(file) === "document" };
   });
-  await compareOriginals(results);
+  await compareOriginals([...roots, ...results]);
+  if ([...kinds.values()].includes("token")) {
+    for (const { verdict } of results.filter(({ verdict, isDocument }) => !isDocument && (verdict.outcome === "refused" || verdict.outcome === "mismatched"))) {
+      [verdict.outcome, verdict.text] = ["failed", 'This may be an RFC 3161 token or its original, which the page cannot check. Use "laketon verify --file".'];
+    }
+  }
   verdicts.push(...results.map(({ verdict }) => verdict));
   return { verdicts, caveat: hasHandovers ? "" : "(the node supplied no handovers of this network, so keys that were retired since would still count)" };
 }

@@ -27,7 +27,9 @@ const PROBLEM_DESCRIPTIONS = new Map([
 
 function parseNumber(text: string): number {
   if (!/^(\d+|\d{1,3}([, _]\d{3})+)$/.test(text.trim())) throw new Error("Enter a whole number, such as 8412 or 8,412.");
-  return Number(text.replace(/\D/g, ""));
+  const value = Number(text.replace(/\D/g, ""));
+  if (value < 1 || !Number.isSafeInteger(value)) throw new Error(`Enter a number from 1 to ${Number.MAX_SAFE_INTEGER}.`);
+  return value;
 }
 
 async function resolveQuery(client: Client, key: Query["key"], value: number): Promise<{ text: string; certificate?: Certificate; documents: (Certificate | Round)[] }> {

@@ -6,8 +6,8 @@ const CHUNK_SIZE = 4 << 20;
 interface CheckedFile {
   file: File;
   verdict: FileVerdict;
-  /** Those that the file stamps or seals, if it is valid. */
-  digests: readonly Uint8Array[];
+  /** The documents of a valid file that stamp or seal digests. */
+  claims: readonly { digests: readonly Uint8Array[]; summary: string }[];
   isDocument: boolean;
 }
 
@@ -17,13 +17,14 @@ async function* readChunks(file: File): AsyncIterable<Uint8Array> {
 
 /** Compares each file with the digests of the others, and updates the verdicts of both. A document keeps its outcome, because anyone can stamp a forged one. */
 export async function compareOriginals(files: CheckedFile[]): Promise<void> {
-  const proofs = files.filter(({ digests }) => digests.length > 0);
+  const proofs = files.filter(({ claims }) => claims.length > 0);
   const unmatchedProofs = new Set(proofs);
   for (const { file, verdict, isDocument } of proofs.length > 0 ? files : []) {
     const actual = await computeFileDigest(readChunks(file));
-    const matches = proofs.filter(({ digests }) => digests.some((digest) => digest.every((byte, index) => byte === actual[index])));
+    const findClaim = ({ claims }: CheckedFile) => claims.find(({ digests }) => digests.some((digest) => digest.every((byte, index) => byte === actual[index])));
+    const matches = proofs.filter(findClaim);
     for (const proof of matches) {
-      proof.verdict.text += `\nIt is for the dropped file ${JSON.stringify(file.name)}.`;
+      proof.verdict.text += `\nIt is for the dropped file ${JSON.stringify(file.name)}${proof.claims.length > 1 ? `, by this document: ${findClaim(proof)!.summary}` : "."}`;
       unmatchedProofs.delete(proof);
     }
     const matchText = `It is the original of ${matches.map((proof) => JSON.stringify(proof.file.name)).join(", ")}.`;
@@ -31,5 +32,7 @@ export async function compareOriginals(files: CheckedFile[]): Promise<void> {
     else if (matches.length > 0) [verdict.outcome, verdict.text] = ["matched", `${matchText} It is no Laketon document, so its content is not verified.`];
     else [verdict.outcome, verdict.text] = ["mismatched", "It is no Laketon document, and no dropped receipt, seal or entry proof has its SHA-256 digest."];
   }
-  for (const { verdict } of unmatchedProofs) verdict.text += "\nNo original matches it. Drop the two files together to compare them.";
+  for (const { verdict } of unmatchedProofs) {
+    verdict.text += `\nNo original matches it${files.length > 1 ? ": it is for none of the dropped files." : ". Drop the two files together to compare them."}`;
+  }
 }

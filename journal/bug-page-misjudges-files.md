@@ -1,0 +1,15 @@
+# The status page misjudged dropped files
+
+Found by a model testing the page in Chromium.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A stamped, forged certificate with the key `"\u0065ncoded"` was "Original". | A file's kind came from a substring. | Escapes are decoded first. |
+| An invoice with a key `"encoded"` was "Refused", and another product's `genesis.json` or checkpoint blocked all later checks. | The same. | A document needs a known type and a hexadecimal encoding, and a root of trust a key or network id. |
+| A stamped genesis matched no receipt, and a file of several receipts did not say which applies. | Only the remaining files were compared, by whole file. | All are, by document. |
+| An RFC 3161 token and its original were "Refused". | They were parsed as JSON. | They are "Not checked". |
+| An explanation stayed outdated, or denied a trace that a dead node could not serve. | It was fetched once, and every error read alike. | It is fetched again, and shows the error. |
+
+**Rejected.** Parsing the file to classify it: a forger then only has to add a trailing comma. Marking a valid certificate beside an unrelated receipt as "Not the original": users drop such sets together, so the receipt says that it matches none.
+
+**Tests.** `web/test/files.test.ts`.
