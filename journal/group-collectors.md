@@ -64,7 +64,7 @@ and the coordinator 7,024, because most members were sending their anchors direc
 
 ## Sums and evidence
 
-Sums stay outside the evidence table. An honest collector stores each vote that it adds, and a receiver uses a sum only to form a certificate, which is evidence.
+[A later fix](bug-statements-in-unlisted-messages.md) reversed this decision. Sums stayed outside the evidence table. An honest collector stores each vote that it adds, and a receiver uses a sum only to form a certificate, which is evidence.
 What remains is a vote that only Byzantine collectors received and that no certificate contains. It changes no honest decision, and they could hide it by sending nothing.
 `TestVoteInSumIsProvedOnlyByItselfOrInCertificate` has both sides.
 

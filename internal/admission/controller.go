@@ -70,6 +70,11 @@ func (c *Controller) IsExpelled(now time.Duration, id protocol.MemberID) bool {
 	return c.Offenders.ContainsMember(now, id) || c.flooders.ContainsMember(now, id) || c.roles.isExpelled(now, id)
 }
 
+// ExpelFlooder expels id until the monotonic time until, because it has exceeded a limit that only a service can measure.
+func (c *Controller) ExpelFlooder(id protocol.MemberID, until time.Duration) {
+	c.flooders.addMemberUntil(until, id)
+}
+
 // SuspendReads replaces the members whose input the node cannot take yet, because they have exceeded a rate that only a service can measure.
 func (c *Controller) SuspendReads(ids []protocol.MemberID) { c.suspended.Store(&ids) }
 

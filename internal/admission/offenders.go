@@ -28,7 +28,7 @@ func (offenders *Offenders) addMemberUntil(expiry time.Duration, id protocol.Mem
 	if offenders.expiries == nil {
 		offenders.expiries = make(map[protocol.MemberID]time.Duration)
 	}
-	offenders.expiries[id] = expiry
+	offenders.expiries[id] = max(offenders.expiries[id], expiry)
 }
 
 // ContainsMember reports whether id is listed at now.

@@ -73,6 +73,13 @@ func (c *Controller) RemoveAccused(id protocol.MemberID) {
 	delete(c.roles.restricted, id)
 }
 
+// IsCollector reports whether [Controller.EnterRound] has named id within roleRetention.
+func (c *Controller) IsCollector(now time.Duration, id protocol.MemberID) bool {
+	c.roles.mutex.RLock()
+	defer c.roles.mutex.RUnlock()
+	return now < c.roles.collectorExpiries[id]
+}
+
 func (table *roleTable) isStalledLocked(now time.Duration) bool {
 	return now >= table.batchCertifiedAt+stallTimeout
 }

@@ -63,11 +63,12 @@ func (chain *chainView) chooseLog(r *record) Log {
 }
 
 // announceRecord verifies an offender's statement and a relayed certificate first, so that invalid ones cost peers nothing.
+// A failed round leaves a collector dozens of sums, which share one claim without a check.
 func (a *announcer) announceRecord(r *record) {
 	if r.isRemoved {
 		return
 	}
-	if r.verified != nil || r.statement.Type.IsVote() && r.relayed == nil && !a.isOffender(r.getSignerID()) {
+	if r.verified != nil || r.canShareClaim() && !a.isOffender(r.getSignerID()) {
 		r.log, a.announced = a.chain.chooseLog(r), append(a.announced, r)
 		isMetered := r.getOwnerID() != nodeOwner && a.chain.computeDistance(r.getSubject()) < -recentDistance
 		if isMetered && !a.priorityQuota.AdmitCost(a.now, r.getOwnerID(), 1) {
@@ -80,12 +81,17 @@ func (a *announcer) announceRecord(r *record) {
 	}
 }
 
+// canShareClaim reports whether r is one member's vote, or a relayed sum of votes that is no certificate.
+func (r *record) canShareClaim() bool {
+	return r.statement.Type.IsVote() && !r.isSum() || r.isPartialSum()
+}
+
 // isWithdrawn reports whether r, which was announced, has left the logs in memory.
 func (r *record) isWithdrawn() bool { return r.isRemoved || !r.isListed }
 
 // appendAnnouncements gives the votes for one statement one entry.
 func (a *announcer) appendAnnouncements() {
-	for _, records := range groupByStatement(slices.DeleteFunc(takeSlice(&a.announced), (*record).isWithdrawn)) {
+	for _, records := range groupByStatement(slices.DeleteFunc(takeSlice(&a.announced), (*record).isWithdrawn), (*record).canShareClaim) {
 		log, claim := records[0].log, buildClaim(records)
 		a.appendEntry(entry{log: log, records: records, claim: claim})
 		a.recentClaims.addClaim(claim)

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxAnnouncedCount limits the announced records in memory. Beyond it, the oldest of the owner with the most moves
-// to LogStoredClaims, which peers read slowly. So a flood delays only the claims of the members that send it.
+// to LogStoredClaims, which peers read last. So a flood delays only the claims of the members that send it.
 const MaxAnnouncedCount = 1 << 16
 
 // markAnnounced keeps r in memory, for the log that has its claim.

@@ -47,15 +47,12 @@ func backlogHalf(t *testing.T, round uint64, laterCount int) *cluster {
 	return c
 }
 
-func TestBacklogIsReadFromTheTableAtOnePageInSixSeconds(t *testing.T) {
+func TestBacklogIsReadFromTheTableWithoutPauses(t *testing.T) {
 	t.Parallel()
 	c := backlogHalf(t, 2, 5*512)
 	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 2, 0), c.nodes[1])
 	c.restartNode(c.nodes[0])
-	c.splitNodes(0)
-	c.runFor(24 * time.Second)
-	require.Empty(t, c.nodes[0].accused)
-	c.requireProofs([]int{0})
+	c.healAndRequireProofs([]int{0})
 }
 
 func TestBackloggedClaimIsAnnouncedAgainOnceItsRoundIsNear(t *testing.T) {

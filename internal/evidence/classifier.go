@@ -32,6 +32,7 @@ type classifier struct {
 	proofs    *proofTable
 	detector  *detector
 	announcer *announcer
+	floods    *floodMeter
 
 	pending []pendingRecord
 	// hasUnrestored is set if activeIndex has entries of a member set that the node has yet to learn again.
@@ -56,6 +57,10 @@ func (c *classifier) queuePending(r *record, isLate bool) {
 
 // classifyRecord ends the wait of r.
 func (c *classifier) classifyRecord(r *record, isUnexpected bool) {
+	if r.isMetered {
+		r.isMetered = false
+		c.floods.chargeRetained(r.getOwnerID())
+	}
 	if isUnexpected {
 		c.announcer.announceRecord(r)
 	} else {
@@ -87,7 +92,7 @@ func (c *classifier) addAccepted(signed *protocol.SignedStatement) {
 
 // classifyPending drops, stores or announces each statement that is expected, or whose wait has ended.
 func (c *classifier) classifyPending() {
-	var lateVotes []*record
+	var lateVotes, certificates []*record
 	for _, pending := range takeSlice(&c.pending) {
 		r, s := pending.record, pending.getSubject()
 		switch {
@@ -100,26 +105,35 @@ func (c *classifier) classifyPending() {
 			c.classifyRecord(r, true)
 		case s.kind.IsVote() && !r.isSum() && !c.isOffender(r.getSignerID()):
 			lateVotes = append(lateVotes, r)
+		case r.relayed != nil && r.relayed.Certificate.IsCertificate() && !c.isOffender(r.getSignerID()):
+			certificates = append(certificates, r)
 		default:
 			c.classifyRecord(r, false)
 		}
 	}
-	for _, votes := range groupByStatement(lateVotes) {
-		c.foldVotes(votes)
+	canShare := func(*record) bool { return true }
+	for _, votes := range groupByStatement(lateVotes, canShare) {
+		c.foldVotes(votes, votes[0], len(votes))
+	}
+	// Each aggregator of the turnout sends every member about the same sum.
+	for _, copies := range groupByStatement(certificates, canShare) {
+		largest := slices.MaxFunc(copies, func(a, b *record) int { return listSigners(a).CountMembers() - listSigners(b).CountMembers() })
+		contained := slices.DeleteFunc(slices.Clone(copies), func(r *record) bool { return findFirst(listSigners(r).Subtract(listSigners(largest))) >= 0 })
+		c.foldVotes(copies, largest, len(contained))
 	}
 }
 
-// foldVotes stores expected votes for one statement that its certificate lacks, as their sum if there are several.
-func (c *classifier) foldVotes(votes []*record) {
-	first := votes[0]
-	if len(votes) >= minFoldCount && len(c.store.getRecords(first.getSubject()).selectSigner(noSigner)) < maxSumCount {
-		c.detector.verifyRecord(first)
-		if first.verified != nil {
-			sum := newVerifiedRecord(first.verifier, first.verified, ClassShared)
+// foldVotes stores expected votes for one statement that its certificate lacks. The check of checked yields a sum of coveredCount
+// of them, which replaces those if they are several.
+func (c *classifier) foldVotes(votes []*record, checked *record, coveredCount int) {
+	if coveredCount >= minFoldCount && len(c.store.getRecords(checked.getSubject()).selectSigner(noSigner)) < maxSumCount {
+		c.detector.verifyRecord(checked)
+		if checked.verified != nil {
+			sum := newVerifiedRecord(checked.verifier, checked.verified, ClassShared)
 			c.detector.holdRecord(sum)
 			c.classifyRecord(sum, false)
 			for _, r := range votes {
-				if sum.verified.Signers.Contains(r.signerIndex) {
+				if c.detector.isCovered(r) {
 					c.store.removeRecord(r)
 				}
 			}
@@ -132,8 +146,8 @@ func (c *classifier) foldVotes(votes []*record) {
 	}
 }
 
-// groupByStatement groups the single votes for one statement and log, in order of first occurrence. Any other record is a group by itself.
-func groupByStatement(records []*record) (groups [][]*record) {
+// groupByStatement groups the records with canShare by statement and log, in order of first occurrence. Any other record is a group by itself.
+func groupByStatement(records []*record, canShare func(*record) bool) (groups [][]*record) {
 	type groupKey struct {
 		statement protocol.Statement
 		log       Log
@@ -142,7 +156,7 @@ func groupByStatement(records []*record) (groups [][]*record) {
 	for _, r := range records {
 		key := groupKey{*r.statement, r.log}
 		switch position, isKnown := positions[key]; {
-		case r.isSum() || !r.statement.Type.IsVote():
+		case !canShare(r):
 			groups = append(groups, []*record{r})
 		case isKnown:
 			groups[position] = append(groups[position], r)

@@ -217,7 +217,7 @@ func (c *cluster) performOutput(node *testNode, output evidence.Output) {
 	stored := &node.stored
 	node.deadline = output.Deadline
 	stored.Proofs, stored.OverQuota = append(stored.Proofs, output.Proofs...), append(stored.OverQuota, output.OverQuota...)
-	stored.Released = append(stored.Released, output.Released...)
+	stored.Released, stored.Expulsions = append(stored.Released, output.Released...), append(stored.Expulsions, output.Expulsions...)
 	for _, id := range output.Released {
 		delete(node.accused, int(id))
 	}

@@ -166,7 +166,7 @@ func TestMalformedFrameIsAnOffence(t *testing.T) {
 
 func TestGossipFarFromTheRoundIsLimited(t *testing.T) {
 	const currentRound = 3 * dayRoundCount
-	for firstRound, expected := range map[uint64]int{1: 256 + 3*16, currentRound - 1000: 256 + 3*16, currentRound + 100: 0} {
+	for firstRound, expected := range map[uint64]int{1: 256, currentRound - 1000: 256, currentRound + 100: 0} {
 		c := newModelCluster(t, 4, 3)
 		c.round = currentRound
 		before := c.sumStatistics().RecordCount

@@ -85,7 +85,7 @@ func (table *proofTable) provesConflict(r *record, statement *protocol.Statement
 func (d *detector) holdRecord(r *record) {
 	d.compareRecord(r)
 	d.store.addRecord(r)
-	d.retention.enforceQuota(r.getOwnerID())
+	d.retention.enforceQuota()
 }
 
 // addSuspect queues the check of half, which conflicts with other.
@@ -150,12 +150,18 @@ func (d *detector) queueVerification(payer protocol.MemberID, r *record) {
 	d.scheduler.addJob(&queue.job)
 }
 
-// verifyQueued checks the newest record of queue.
+// verifyQueued checks the newest record of queue. A member's own statement precedes the relayed ones, of which one message can have thousands.
 func (d *detector) verifyQueued(queue *checkQueue) (hasMore bool) {
-	last := len(queue.records) - 1
-	newest := queue.records[last]
-	queue.records = slices.Delete(queue.records, last, last+1)
-	d.verifyRecord(newest)
+	position := len(queue.records) - 1
+	for index, r := range slices.Backward(queue.records) {
+		if r.relayed == nil {
+			position = index
+			break
+		}
+	}
+	next := queue.records[position]
+	queue.records = slices.Delete(queue.records, position, position+1)
+	d.verifyRecord(next)
 	return len(queue.records) > 0
 }
 
@@ -206,7 +212,9 @@ func (d *detector) handleVerified(r *record) {
 			d.announcer.announceRecord(current)
 		}
 	}
-	d.compareRecord(r)
+	if d.compareRecord(r); r.storeVerified != nil {
+		r.storeVerified()
+	}
 	for id := 0; r.claimants != nil && id < r.claimants.BitLen(); id++ {
 		if r.claimants.Bit(id) == 1 {
 			d.answerClaim(protocol.MemberID(id), r)

@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,26 +10,125 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-func TestVoteInSumIsProvedOnlyByItselfOrInCertificate(t *testing.T) {
-	for name, deliverHalf := range map[string]func(*cluster, protocol.Statement){
-		"vote at an honest collector": func(c *cluster, commit protocol.Statement) { c.sendStatement(0, commit, c.nodes[0]) },
-		"certificate from the sum": func(c *cluster, commit protocol.Statement) {
-			deliverCertificate(c.signVotes(commit, c.listQuorum(true)...), c.nodes[0])
+func TestVoteInAnyMessageIsProved(t *testing.T) {
+	for name, buildBody := range map[string]func(*protocol.SignedStatement) wire.Body{
+		"group sum":      func(vote *protocol.SignedStatement) wire.Body { return &wire.GroupSum{SignedStatement: *vote} },
+		"turnout sum":    func(vote *protocol.SignedStatement) wire.Body { return &wire.VoteSum{SignedStatement: *vote} },
+		"recovery reply": func(vote *protocol.SignedStatement) wire.Body { return &wire.RecoveryReply{LatestStatement: vote} },
+		"proof offer": func(vote *protocol.SignedStatement) wire.Body {
+			return &wire.ProofOffer{Evidence: protocol.Evidence{First: *vote, Second: *vote}}
+		},
+	} {
+		for _, isCertified := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				c := newModelCluster(t, 7, 2)
+				west, east := c.splitHalves()
+				deliverMessage(1, buildBody(c.signCurrentRound(protocol.TypeCommit, 0, 2)), west[0])
+				deliverMessage(1, buildBody(c.signCurrentRound(protocol.TypeSkip, 0)), east[0])
+				if isCertified {
+					c.commitRound(c.listQuorum(false), c.nodes)
+				}
+				c.restartNode(west[0])
+				c.healAndRequireProofs([]int{0})
+			})
+		}
+	}
+}
+
+func TestSealInAnyMessageIsProvedAlsoBeforeItsHeader(t *testing.T) {
+	const batch, recordingBatch = 5, 7
+	for name, buildBody := range map[string]func(*protocol.SealClaim) wire.Body{
+		"audit response": func(seal *protocol.SealClaim) wire.Body {
+			return &wire.AuditResponse{Anchors: []protocol.Anchor{{Batch: recordingBatch}, {Batch: recordingBatch, Seal: seal}}}
+		},
+		"anchor bundle": func(seal *protocol.SealClaim) wire.Body {
+			return &wire.AnchorBundle{Batch: recordingBatch, Runs: []wire.AnchorRun{{}, {Seal: seal}}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newModelCluster(t, 4, 1)
-			commit := c.buildStatement(protocol.TypeCommit, c.round, 0)
-			c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes[1])
-			expected := c.nodes[0].GetStatistics().RecordCount
-			deliverMessage(0, &wire.GroupSum{SignedStatement: *c.signVotes(commit, 0)}, c.nodes[0])
-			c.runFor(proofTimeout)
-			require.Equal(t, expected, c.nodes[0].GetStatistics().RecordCount)
-			for _, node := range c.nodes {
-				require.Empty(t, node.ListProofs())
+			header := &protocol.Header{Batch: batch, MemberSetHash: c.verifier.MemberSetHash}
+			c.nodes[0].HandleCommit(header)
+			for variant, node := range c.nodes[:2] {
+				deliverMessage(3, buildBody(&c.buildMessage(0, header.BuildSealStatement(buildHash(uint64(variant)))).(*wire.Seal).Claim), node)
 			}
-			deliverHalf(c, commit)
+			c.runFor(time.Second)
+			c.nodes[1].HandleCommit(header)
 			c.requireProofs(c.faultyMembers)
 		})
 	}
+}
+
+// sendGrowingSums sends sums of the members from firstSigner on, each with one more than the last.
+func (c *cluster) sendGrowingSums(sender int, voteType protocol.StatementType, firstSigner, count int) {
+	var signers []int
+	for offset := range count {
+		signers = append(signers, firstSigner+offset)
+		deliverMessage(sender, &wire.GroupSum{SignedStatement: *c.signCurrentRound(voteType, signers...)}, c.nodes[0])
+	}
+}
+
+func TestForgedSupersetReplacesNoValidSum(t *testing.T) {
+	c := newModelCluster(t, 13, 4)
+	c.sendGrowingSums(1, protocol.TypeCommit, 0, 3)
+	forged := c.signCurrentRound(protocol.TypeCommit, 0)
+	forged.Signers = protocol.NewBitmap(13, 0, 1, 2, 3)
+	deliverMessage(1, &wire.GroupSum{SignedStatement: *forged}, c.nodes[0])
+	require.True(t, c.nodes[0].isOffender(1))
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes[1])
+	c.requireProofs([]int{0})
+}
+
+// Each of 15 collectors sends 6 sums of each vote type in every round, and no certificate covers any of them.
+func TestHonestCollectorsOfSixSitesAreNeitherThrottledNorExpelled(t *testing.T) {
+	t.Parallel()
+	const collectorCount, roundCount = 15, 400
+	for _, isCertified := range []bool{true, false} {
+		c := newModelCluster(t, 100, 99)
+		node := c.nodes[0]
+		for range roundCount {
+			for collector := range collectorCount {
+				c.sendGrowingSums(collector, protocol.TypePrepare, collector/3*6, 6)
+				c.sendGrowingSums(collector, protocol.TypeCommit, collector/3*6, 3)
+			}
+			if isCertified {
+				c.commitRound(c.listQuorum(false), c.nodes)
+			} else {
+				c.round++
+				deliverCertificate(c.signVotes(c.buildStatement(protocol.TypePrepare, c.round-1, 0), c.listQuorum(false)...), node)
+				c.runFor(period)
+			}
+			for collector := range protocol.MemberID(collectorCount) {
+				require.False(t, node.IsThrottled(c.now, collector))
+			}
+		}
+		require.Empty(t, node.stored.Expulsions)
+		require.Equal(t, roundCount*collectorCount, node.GetStatistics().CheckCount, "only the fourth sum of a statement is checked")
+	}
+}
+
+func TestSumsOfOneStatementShareAClaim(t *testing.T) {
+	c := newModelCluster(t, 13, 12)
+	for sender := range 4 {
+		c.sendGrowingSums(sender, protocol.TypeSkip, 2*sender, 2)
+	}
+	c.runFor(3 * time.Second)
+	claims := c.nodes[0].ListClaims(wire.ClaimsRequest{}).Claims
+	require.Len(t, claims, 1)
+	require.Equal(t, 8, claims[0].Signers.CountMembers())
+}
+
+func TestEqualTurnoutSumsAreStoredOnce(t *testing.T) {
+	c := newModelCluster(t, 13, 12)
+	node, sum := c.nodes[0], &wire.VoteSum{SignedStatement: *c.signCurrentRound(protocol.TypeCommit, c.faultyMembers...)}
+	skip := c.buildStatement(protocol.TypeSkip, c.round, 0)
+	c.commitRound(c.listQuorum(false), c.nodes)
+	expectedCount := node.GetStatistics().RecordCount + 1
+	for _, sender := range c.faultyMembers {
+		deliverMessage(sender, sum, node)
+	}
+	c.runFor(time.Second)
+	require.Equal(t, expectedCount, node.GetStatistics().RecordCount)
+	c.sendStatement(0, skip, node)
+	c.requireProofs([]int{0})
 }

@@ -2,12 +2,13 @@ package evidence
 
 import (
 	"cmp"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/wire"
 )
 
 const (
@@ -16,16 +17,28 @@ const (
 	maxSubjectRecordCount = 8
 )
 
-// source is the way in which a statement has arrived.
-type source uint8
+// maxThrottleDuration limits how long one excess keeps a sender throttled. The allowance of floodMeter limits the total.
+const maxThrottleDuration = 5 * time.Second
 
+// maxEarlySealCount limits one sender's cited seals that wait for the header of their batch.
+const maxEarlySealCount = 64
+
+// Source is the way in which a statement has arrived.
+type Source uint8
+
+// The sources.
 const (
-	sourceLink source = iota
-	// sourceRequested counts against no rate of entries.
-	sourceRequested
+	// SourceLink is that of an unrequested message.
+	SourceLink Source = iota
+	// SourceRequested is a response to a [wire.SyncRequest]. It counts against no rate of entries.
+	SourceRequested
+	// SourceRefetched is like SourceRequested for a response to a [wire.HistoryRequest], which may be of any age.
+	SourceRefetched
+	// SourceDelayed has waited for this node, and so counts against no rate or allowance.
+	SourceDelayed
 	// sourceRestored does neither, and is never late, because a new process reads all claims.
 	sourceRestored
-	// sourceUploaded is like sourceRestored, because the leaver reads all claims.
+	// sourceUploaded is never late either, because the leaver reads all claims.
 	sourceUploaded
 )
 
@@ -38,96 +51,60 @@ type intake struct {
 	retention  *retention
 	detector   *detector
 	classifier *classifier
+	floods     *floodMeter
 
 	entryQuota, checkQuota *admission.Quota
-	// readyAt holds when each sender's messages are within its rates again.
-	readyAt map[protocol.MemberID]time.Duration
+	// readyAt holds when each sender's messages are within its rates again, and checkReadyAt when its checks are.
+	readyAt, checkReadyAt map[protocol.MemberID]time.Duration
 	// source is that of the current call.
-	source source
-	// retriedSetNumber is the first member set that may have entries in unknownSetIndex, which retryJob reads.
+	source Source
+	// random selects the requested certificates that are checked at once.
+	random *rand.Rand
+	// earlySeals holds each sender's latest cited seals of batches whose headers the node has yet to learn.
+	earlySeals map[protocol.MemberID][]Carried
+	// retriedSetNumber is the first member set that may have entries in unknownSetIndex, which retryJob reads from retriedSequence on.
 	retriedSetNumber uint32
+	retriedSequence  uint64
 	retryJob         job
 }
 
-// CarriesStatement reports whether [Machine.HandleMessage] has a use for body.
-func CarriesStatement(body wire.Body) bool {
-	switch body := body.(type) {
-	case *wire.Vote:
-		return body.Statement.Type != protocol.TypeAbstain
-	case *wire.Proposal, *wire.ForwardedProposal, *wire.Seal, *wire.RelayedSeals, *wire.Certificate, *wire.Chain:
-		return true
-	case *wire.Anchor:
-		return body.Seal != nil
-	case *wire.Citation:
-		return body.Seal != nil
-	default:
-		return false
-	}
-}
-
-func (in *intake) addMessage(now time.Duration, source source, from protocol.MemberID, body wire.Body) {
+func (in *intake) addCarried(now time.Duration, source Source, from protocol.MemberID, statements []Carried) {
 	in.now, in.source = now, source
-	switch body := body.(type) {
-	case *wire.Vote:
-		in.addStatement(from, nil, &body.Statement, body.Share)
-	case *wire.Proposal:
-		in.addProposal(from, nil, body)
-	case *wire.ForwardedProposal:
-		in.addProposal(from, new(body.Coordinator), &body.Proposal)
-	case *wire.Seal:
-		in.addStatement(from, nil, &protocol.Statement{
-			Type: protocol.TypeSeal, MemberSetHash: body.MemberSetHash, Batch: body.Batch, HeaderHash: body.HeaderHash, Digest: body.Claim.Digest,
-		}, padSignature(body.Claim.Signature))
-		in.addCitedSeal(from, body.Batch, &body.Claim)
-	case *wire.RelayedSeals:
-		for _, seal := range body.Seals {
-			in.addCitedSeal(from, seal.Batch, &seal.Claim)
+	for _, carried := range statements {
+		if carried.received == nil {
+			in.addCitedSeal(from, carried)
+			continue
 		}
-	case *wire.Anchor:
-		in.addDueSeal(from, body.Batch, body.Seal)
-	case *wire.Citation:
-		in.addDueSeal(from, body.Batch, body.Seal)
-	case *wire.Certificate:
-		in.addRelayed(from, body.SignedStatement)
-	case *wire.Chain:
-		in.addChain(from, body)
+		received := *carried.received
+		received.From = from
+		in.addReceived(&received)
 	}
 }
 
-// addDueSeal takes claim, unless it is nil, as a seal for the header of recordingBatch to record.
-func (in *intake) addDueSeal(from protocol.MemberID, recordingBatch uint64, claim *protocol.SealClaim) {
-	if claim != nil {
-		in.addCitedSeal(from, recordingBatch-uint64(in.proofs.latest.MemberSet.Parameters.SealLag), claim)
+// addCitedSeal takes a seal as one of the certified header of its batch, as the voting rules do.
+func (in *intake) addCitedSeal(from protocol.MemberID, cited Carried) {
+	if cited.isDue {
+		cited.batch, cited.isDue = cited.batch-uint64(in.proofs.latest.MemberSet.Parameters.SealLag), false
+	}
+	if header := in.chain.findHeader(cited.batch); header != nil {
+		in.addReceived(&Received{From: from, CitedSigner: &header.Leader, Statement: header.BuildSealStatement(cited.seal.Digest), Signature: padSignature(cited.seal.Signature)})
+	} else if head := in.chain.getHead(); (head == nil || cited.batch > head.Batch) && !slices.Contains(in.earlySeals[from], cited) {
+		in.earlySeals[from] = appendBounded(in.earlySeals[from], cited, maxEarlySealCount)
 	}
 }
 
-func (in *intake) addProposal(from protocol.MemberID, citedSigner *protocol.MemberID, proposal *wire.Proposal) {
-	in.addStatement(from, citedSigner, new(proposal.Statement), padSignature(proposal.Signature))
-	if header := &proposal.Header; header.SealDigest != nil && proposal.SealSignature != nil {
-		sealedBatch := header.Batch - uint64(in.proofs.latest.MemberSet.Parameters.SealLag)
-		in.addCitedSeal(from, sealedBatch, &protocol.SealClaim{Digest: *header.SealDigest, Signature: *proposal.SealSignature})
+// retryEarlySeals takes the seals whose headers the node has learned since their arrival.
+func (in *intake) retryEarlySeals() {
+	head := in.chain.getHead()
+	for _, from := range slices.Sorted(maps.Keys(in.earlySeals)) {
+		if seals := in.earlySeals[from]; head != nil && slices.ContainsFunc(seals, func(cited Carried) bool { return cited.batch <= head.Batch }) {
+			delete(in.earlySeals, from)
+			in.addCarried(in.now, SourceDelayed, from, seals)
+		}
 	}
-	if header := &proposal.Header; header.ParentSeal != nil && proposal.ParentSealSignature != nil {
-		in.addCitedSeal(from, header.Batch-1, &protocol.SealClaim{Digest: *header.ParentSeal, Signature: *proposal.ParentSealSignature})
-	}
-}
-
-// addCitedSeal takes claim as a seal of the certified header of batch, as the voting rules do.
-func (in *intake) addCitedSeal(from protocol.MemberID, batch uint64, claim *protocol.SealClaim) {
-	if header := in.chain.findHeader(batch); header != nil {
-		in.addStatement(from, &header.Leader, new(header.BuildSealStatement(claim.Digest)), padSignature(claim.Signature))
-	}
-}
-
-// addStatement holds a statement of from or, if set, of citedSigner.
-func (in *intake) addStatement(from protocol.MemberID, citedSigner *protocol.MemberID, statement *protocol.Statement, signature protocol.VoteShare) {
-	in.addReceived(&Received{From: from, CitedSigner: citedSigner, Statement: *statement, Signature: signature})
 }
 
 func (in *intake) addReceived(received *Received) {
-	if received.isPartialAbstention() {
-		return
-	}
 	verifier, err := in.config.Trust.FindVerifier(received.Statement.MemberSetHash)
 	if err != nil {
 		in.addUnknown(received)
@@ -144,6 +121,7 @@ func (in *intake) addReceived(received *Received) {
 		added = in.verifyCited(received.From, added)
 	}
 	if added != nil && !in.detector.isCovered(added) {
+		in.meterRecord(received.From, added)
 		in.admitRecord(added)
 	}
 }
@@ -154,13 +132,38 @@ func (in *intake) addUnknown(received *Received) {
 	if in.config.Table.GetValue(received.buildDigestKey()) != nil {
 		return
 	}
+	in.chargeAllowance(received.From)
 	in.store.addUnknown(received)
-	in.retention.enforceQuota(received.From)
+	in.retention.enforceQuota()
 }
 
+// chargeEntry postpones the end of [Machine.IsThrottled] for sender, if it has exceeded its rate.
 func (in *intake) chargeEntry(sender protocol.MemberID) {
-	if in.source == sourceLink {
-		in.chargeSender(sender, in.entryQuota, 1)
+	if in.source == SourceLink {
+		in.readyAt[sender] = in.now + min(in.entryQuota.ChargeCost(in.now, sender, 1), maxThrottleDuration)
+	}
+}
+
+func (in *intake) isMetered() bool { return in.source != SourceDelayed && in.source != sourceRestored }
+
+func (in *intake) chargeAllowance(sender protocol.MemberID) {
+	if in.isMetered() {
+		in.floods.chargeAllowance(sender)
+	}
+}
+
+// meterRecord charges sender for added, which is about to be stored: at once if an honest member rarely sends the like, and otherwise once it is retained.
+func (in *intake) meterRecord(sender protocol.MemberID, added *record) {
+	// Honest messages are as late under a shorter period, and so more rounds behind.
+	maxDistance := recentDistance * max(1, int64(referencePeriod/in.proofs.latest.MemberSet.Parameters.GetPeriod()))
+	switch {
+	case !in.isMetered() || added.getOwnerID() != sender:
+	case in.isRequestedCertificate(added):
+		in.sampleRequested(added)
+	case in.source != sourceUploaded && in.chain.isWithin(added.getSubject(), maxDistance):
+		added.isMetered = true
+	default:
+		in.floods.chargeAllowance(sender)
 	}
 }
 
@@ -201,13 +204,12 @@ func (in *intake) verifyCited(from protocol.MemberID, cited *record) *record {
 func (in *intake) admitRecord(added *record) {
 	s := added.getSubject()
 	isLate := in.source < sourceRestored && in.detector.mayHaveMissedClaim(s)
-	if added.relayed == nil {
-		in.limitUnverified(in.store.getRecords(s).selectSigner(added.signerIndex), maxSubjectRecordCount)
-	} else {
-		in.limitUnverified(in.listRelayed(s, added.relayed.From), maxSubjectRelayedCount)
+	if added.relayed != nil {
 		// The engine is about to verify a certificate that is ahead of the node, and the claims about its round are read again.
-		isLate = isLate && in.chain.computeDistance(s) <= timelyDistance
+		in.admitRelayed(added, isLate && in.chain.computeDistance(s) <= timelyDistance)
+		return
 	}
+	in.limitUnverified(in.store.getRecords(s).selectSigner(added.signerIndex), maxSubjectRecordCount)
 	in.classifier.addPending(added, isLate)
 }
 
@@ -219,18 +221,25 @@ func (in *intake) limitUnverified(held []*record, maxCount int) {
 	}
 	sender := held[0].getSignerID()
 	in.chargeEntry(sender)
+	// The further certificate of an honest member that is both a collector and an aggregator of the turnout is no flood.
+	if len(held) >= maxCount+2 {
+		in.chargeAllowance(sender)
+	}
 	position := slices.IndexFunc(held, func(r *record) bool { return r.verified == nil })
-	if position >= 0 && !in.isOffender(sender) {
-		in.chargeSender(sender, in.checkQuota, int(pairingCost))
-		in.detector.verifySum([]*record{held[position]})
+	if position >= 0 && !in.isOffender(sender) && !in.verifyNow(held[position]) {
+		in.detector.queueVerification(sender, held[position])
 	}
 }
 
-// chargeSender postpones the end of [Machine.IsThrottled] for id, if cost exceeds its share of quota.
-func (in *intake) chargeSender(id protocol.MemberID, quota *admission.Quota, cost int) {
-	if delay := quota.ChargeCost(in.now, id, cost); delay > 0 {
-		in.readyAt[id] = max(in.readyAt[id], in.now+delay)
+// verifyNow checks r at its sender's expense, unless that sender has yet to repay an earlier check.
+func (in *intake) verifyNow(r *record) (isChecked bool) {
+	sender := r.getSignerID()
+	if in.now < in.checkReadyAt[sender] || in.isOffender(sender) {
+		return false
 	}
+	in.checkReadyAt[sender] = in.now + in.checkQuota.ChargeCost(in.now, sender, int(pairingCost))
+	in.detector.verifySum([]*record{r})
+	return true
 }
 
 // retryUnknown takes one statement of a member set that the node has learned since its arrival.
@@ -240,12 +249,12 @@ func (in *intake) retryUnknown() (hasMore bool) {
 		return false
 	}
 	in.scheduler.cost += scanCost
-	received := in.store.takeUnknown(verifier.MemberSetHash)
-	if received == nil {
+	received, sequence := in.store.takeUnknown(verifier.MemberSetHash, in.retriedSequence)
+	if in.retriedSequence = sequence; received == nil {
 		in.retriedSetNumber++
 		return true
 	}
-	in.source = sourceRequested
+	in.source = SourceDelayed
 	in.addReceived(received)
 	return true
 }

@@ -33,7 +33,8 @@ func TestUnreadAnswersToRetainedClaimsAreBounded(t *testing.T) {
 func TestRestoredRecordsObeyTheQuotaAndAreHeldOnce(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
 	node := c.nodes[0]
-	senderQuota, before := c.limitTable(node), node.GetStatistics().RecordCount
+	senderQuota := c.fillOtherQuotas(node)
+	before := node.GetStatistics().RecordCount
 	for _, count := range []int{10, 10, 3 * senderQuota} {
 		for offset := range uint64(count) {
 			require.True(t, node.RestoreRecord(&evidence.Record{Statement: c.buildStatement(protocol.TypeSkip, c.round+offset, 0)}))

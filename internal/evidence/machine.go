@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"crypto/sha256"
+	"math/rand/v2"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
@@ -52,6 +54,8 @@ type Output struct {
 	Fork *Fork
 	// OverQuota holds the senders whose quota has displaced an entry of the last protocol.RetentionTime.
 	OverQuota []protocol.MemberID
+	// Expulsions holds the senders that have flooded. A later one for a member replaces the earlier.
+	Expulsions []Expulsion
 	// NeedsClaimReread means that an earlier result of [Machine.AnswerClaims] may lack a half that the node now holds and does not announce.
 	NeedsClaimReread bool
 	// Deadline is the time of the next call, unless input comes first.
@@ -77,6 +81,7 @@ type Machine struct {
 	store      *store
 	proofs     *proofTable
 	retention  *retention
+	floods     *floodMeter
 	announcer  *announcer
 	detector   *detector
 	classifier *classifier
@@ -95,15 +100,17 @@ func New(config Config) *Machine {
 	m.store = newStore(env, m.chain)
 	m.proofs = &proofTable{environment: env, chain: m.chain, proved: make(map[uint32]protocol.Bitmap)}
 	m.retention = &retention{environment: env, store: m.store, proofs: m.proofs}
+	m.floods = &floodMeter{environment: env, proofs: m.proofs, senders: make(map[protocol.MemberID]*floodState)}
 	m.announcer = newAnnouncer(env, m.chain, m.store, m.proofs)
 	m.detector = &detector{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, announcer: m.announcer,
 		claims: make(map[subject][]retainedClaim), checkQueues: make(map[protocol.MemberID]*checkQueue), checkQuota: newQuota(config.Trust),
 	}
-	m.classifier = &classifier{environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer}
+	m.classifier = &classifier{environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer, floods: m.floods}
 	m.intake = &intake{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, detector: m.detector, classifier: m.classifier,
-		checkQuota: newQuota(config.Trust), readyAt: make(map[protocol.MemberID]time.Duration),
+		floods: m.floods, checkQuota: newQuota(config.Trust), readyAt: make(map[protocol.MemberID]time.Duration), checkReadyAt: make(map[protocol.MemberID]time.Duration),
+		random: rand.New(rand.NewChaCha8(sha256.Sum256(config.Secret[:]))), earlySeals: make(map[protocol.MemberID][]Carried),
 	}
 	m.forks = &forkTracker{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer, reporters: make(map[protocol.MemberID]bool),
@@ -167,6 +174,7 @@ func (m *Machine) startTick() {
 		m.chain.changedAt = m.now
 	}
 	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now
+	m.intake.retryEarlySeals()
 	m.classifier.classifyPending()
 	if m.chain.needsComparison && m.now >= m.chain.nextComparisonAt {
 		m.detector.compareRefetched()
@@ -208,7 +216,8 @@ func (m *Machine) adoptMemberSet() {
 	}
 	m.scheduler.addJob(&m.intake.retryJob)
 	period := latest.MemberSet.Parameters.GetPeriod()
-	m.intake.entryQuota, m.reader.forwardingQuota = newEntryQuota(period), newEntryQuota(period)
+	m.intake.entryQuota, m.reader.forwardingQuota = newSenderQuota(entryRate, period), newSenderQuota(forwardingRate, period)
+	m.floods.retainedQuota = newSenderQuota(retainedRate, period)
 	m.links.shuffleMembers(latest)
 	m.links.rewindReaders()
 }

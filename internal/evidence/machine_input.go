@@ -36,20 +36,20 @@ func (m *Machine) HandleSuspectedFork(fork *Fork) bool {
 	return m.forks.checkFork(fork)
 }
 
-// HandleMessage takes a message that the link has authenticated as sent by from, and retains body.
+// HandleMessage takes an unrequested message that the link has authenticated as sent by from.
 // It is cheapest after the certificates and the accepted statements of the message's round.
 func (m *Machine) HandleMessage(now time.Duration, from protocol.MemberID, body wire.Body) {
-	m.intake.addMessage(now, sourceLink, from, body)
+	m.HandleCarried(now, SourceLink, from, ListCarried(body))
 }
 
-// HandleResponse is like HandleMessage for history that the node has requested, which throttles its sender only if it needs checks.
-func (m *Machine) HandleResponse(now time.Duration, from protocol.MemberID, body wire.Body) {
-	m.intake.addMessage(now, sourceRequested, from, body)
+// HandleCarried is like HandleMessage for any part of the result of [ListCarried].
+func (m *Machine) HandleCarried(now time.Duration, source Source, from protocol.MemberID, statements []Carried) {
+	m.intake.addCarried(now, source, from, statements)
 }
 
-// RestoreMessage is like HandleResponse for a message that an earlier process received.
+// RestoreMessage is like HandleMessage for a message that an earlier process received. It counts against no rate.
 func (m *Machine) RestoreMessage(now time.Duration, from protocol.MemberID, body wire.Body) {
-	m.intake.addMessage(now, sourceRestored, from, body)
+	m.HandleCarried(now, sourceRestored, from, ListCarried(body))
 }
 
 // HandleLinkState reports each new link to a peer, and the loss of the last one.
@@ -101,7 +101,9 @@ func (m *Machine) RestoreRecord(stored *Record) (isKnown bool) {
 func (m *Machine) RestoreReceived(received *Received) {
 	m.chain.needsComparison = true
 	m.intake.source = sourceRestored
-	m.intake.addReceived(received)
+	if !received.isPartialAbstention() {
+		m.intake.addReceived(received)
+	}
 }
 
 // AdoptStatement stores and announces a verified statement that another node of this member cannot announce.
@@ -117,9 +119,11 @@ func (m *Machine) HandleTransfer(transfer *Transfer) {
 // HandleLeaverTransfer is like HandleTransfer for a transfer that the former member from has signed.
 // It also stores the statements in the quota of from, and announces the unexpected ones.
 func (m *Machine) HandleLeaverTransfer(now time.Duration, from protocol.MemberID, transfer *Transfer) {
-	m.now, m.intake.source = now, sourceUploaded
+	m.now = now
 	m.transfers.handleTransfer(transfer)
-	for _, signed := range transfer.Statements {
-		m.intake.addRelayed(from, signed)
+	var list carriedList
+	for index := range transfer.Statements {
+		list.addSigned(&transfer.Statements[index])
 	}
+	m.HandleCarried(now, sourceUploaded, from, list)
 }

@@ -28,10 +28,15 @@ func (m *Machine) ListProofs() []Proof {
 	return m.proofs.listProofs()
 }
 
-// IsThrottled reports whether the caller must postpone the messages of sender id, which
+// IsThrottled reports whether the caller should pause the reading of the links of sender id, which
 // has exceeded its rate or has too many checks waiting. The machine itself refuses no message.
 func (m *Machine) IsThrottled(now time.Duration, id protocol.MemberID) bool {
 	return now < m.intake.readyAt[id] || len(m.detector.getCheckQueue(id).records) > maxUnverifiedCount
+}
+
+// IsExpelled reports whether an [Expulsion] of id is in force.
+func (m *Machine) IsExpelled(now time.Duration, id protocol.MemberID) bool {
+	return m.floods.isExpelled(now, id)
 }
 
 // ListRecentClaims returns an element for each member that has made a claim.

@@ -297,7 +297,7 @@ func (x *linkExchange) answerPoll(peer *peerState, source *entryLog, poll *Poll,
 		peer.pollRequestAt = x.now + pollTimeout
 	}
 	// Except on a new link, a backlog of distant claims comes from a flood.
-	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogStoredClaims || poll.Log == LogDistantClaims && x.now > peer.linkedAt+pollTimeout {
+	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogDistantClaims && x.now > peer.linkedAt+pollTimeout {
 		peer.pageAt[poll.Log] = peer.computeNextExchange(x.now, poll.Log)
 	} else if x.proofs.isAccused(peer.id) {
 		peer.pageAt[poll.Log] = x.now + pollTimeout

@@ -15,14 +15,18 @@ const entrySize = 480
 // maxExpiredCount limits the entries that one review deletes of each owner.
 const maxExpiredCount = 256
 
-// referencePeriod is the period for which entryRate is stated. A shorter period raises it in proportion.
+// referencePeriod is the period for which the senders' rates are stated. A shorter period raises them in proportion.
 const referencePeriod = 500 * time.Millisecond
 
 // entryRate is for one sender's entries outside recentDistance, and those that need a check before they are stored.
 var entryRate = admission.Rate{PerSecond: 16, Burst: 256}
 
-func newEntryQuota(period time.Duration) *admission.Quota {
-	return admission.NewQuota(admission.Rate{PerSecond: entryRate.PerSecond * max(1, float64(referencePeriod)/float64(period)), Burst: entryRate.Burst}, admission.Rate{})
+// forwardingRate is for one signer's gossiped statements about old rounds, which fill its quota whoever sends them.
+var forwardingRate = admission.Rate{PerSecond: 0.25, Burst: 256}
+
+// newSenderQuota takes a rate for referencePeriod.
+func newSenderQuota(rate admission.Rate, period time.Duration) *admission.Quota {
+	return admission.NewQuota(admission.Rate{PerSecond: rate.PerSecond * max(1, float64(referencePeriod)/float64(period)), Burst: rate.Burst}, admission.Rate{})
 }
 
 // ComputeQuotas returns how many entries a table of limitSize bytes holds for each of memberCount senders, and for the node.
@@ -38,10 +42,12 @@ type retention struct {
 	proofs *proofTable
 }
 
-// enforceQuota follows the addition of an entry of id. It deletes up to two, so that a table above a lowered limit shrinks.
-func (policy *retention) enforceQuota(id protocol.MemberID) {
+// enforceQuota follows the addition of an entry. It deletes up to two, so that a table above a lowered limit shrinks.
+// A sender exceeds its quota while the others leave room, and is the first to lose entries once they do not.
+func (policy *retention) enforceQuota() {
 	usedSize, limitSize := policy.config.Table.GetSizes()
-	senderQuota, nodeQuota := ComputeQuotas(limitSize, policy.proofs.latest.GetMemberCount())
+	memberCount := policy.proofs.latest.GetMemberCount()
+	senderQuota, nodeQuota := ComputeQuotas(limitSize, memberCount)
 	computeLoad := func(o *owner) float64 {
 		if o.id == nodeOwner {
 			return float64(o.entryCount) / float64(nodeQuota)
@@ -50,13 +56,17 @@ func (policy *retention) enforceQuota(id protocol.MemberID) {
 	}
 	// usedSize lags the deletions, so only a clear excess causes the second.
 	for _, maxUsedSize := range []int64{limitSize, limitSize + limitSize/64} {
-		loser := policy.store.getOwner(id)
-		if computeLoad(loser) <= 1 {
-			if usedSize <= maxUsedSize {
+		loser := policy.store.getOwner(nodeOwner)
+		if loser.entryCount <= nodeQuota {
+			isSendersPartFull := policy.store.entryCount-loser.entryCount > senderQuota*memberCount
+			if !isSendersPartFull && usedSize <= maxUsedSize {
 				return
 			}
-			// Former members, large entries or sparse pages have filled the table, although each owner is within its quota.
 			loser = slices.MaxFunc(policy.store.ownerList, func(a, b *owner) int { return cmp.Compare(computeLoad(a), computeLoad(b)) })
+			// Former members' quotas are additional, until they, large entries or sparse pages have filled the table.
+			if computeLoad(loser) <= 1 && usedSize <= maxUsedSize {
+				return
+			}
 		}
 		policy.evictOldest(loser.id)
 	}

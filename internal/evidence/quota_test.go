@@ -72,12 +72,21 @@ func (c *cluster) limitTable(node *testNode) (senderQuota int) {
 	return senderQuota
 }
 
+// fillOtherQuotas leaves member 0 no room beyond its own quota at node.
+func (c *cluster) fillOtherQuotas(node *testNode) (senderQuota int) {
+	senderQuota = c.limitTable(node)
+	for sender := 1; sender < len(c.keys); sender++ {
+		node.RestoreMessage(c.now, protocol.MemberID(sender), buildUnknownSetChain(c, senderQuota))
+	}
+	return senderQuota
+}
+
 // The second half is compared before it displaces the first, and the check proceeds although both have left the table.
 func TestHalfIsHeldUntilItsSenderHasDeliveredAWholeQuota(t *testing.T) {
 	for excessCount, expected := range []bool{true, false} {
 		c := newModelCluster(t, 4, 3)
 		node := c.nodes[0]
-		senderQuota := c.limitTable(node)
+		senderQuota := c.fillOtherQuotas(node)
 		c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
 		c.sendDistantVotes(senderQuota/2, node)
 		c.restartNode(node)
@@ -98,7 +107,7 @@ func TestFullQuotasOfOtherSendersDisplaceNoHalf(t *testing.T) {
 		node := c.nodes[0]
 		senderQuota := c.limitTable(node)
 		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 1), node)
-		expectedCount := node.GetStatistics().RecordCount + 8*senderQuota
+		expectedCount := node.GetStatistics().RecordCount - 1 + 10*senderQuota
 		for round := range uint64(3 * senderQuota) {
 			for _, sender := range c.faultyMembers[1:] {
 				c.sendStatement(sender, c.buildStatement(protocol.TypeSkip, 1<<40+round, 0), node)
@@ -143,7 +152,7 @@ func TestForwardedProposalsDisplaceNothingThatTheirSignerDelivered(t *testing.T)
 	node := c.nodes[0]
 	senderQuota := c.limitTable(node)
 	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
-	for offset := range uint64(2 * senderQuota) {
+	for offset := range uint64(5 * senderQuota) {
 		proposal := c.buildMessage(0, c.buildStatement(protocol.TypeProposal, 2000+offset, 0)).(*wire.Proposal)
 		deliverMessage(1, &wire.ForwardedProposal{Coordinator: 0, Proposal: *proposal}, node)
 	}
@@ -156,7 +165,8 @@ func TestForwardedProposalsDisplaceNothingThatTheirSignerDelivered(t *testing.T)
 func TestReplayedStatementsOfAnUnknownSetAreStoredOnce(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
 	node := c.nodes[0]
-	senderQuota, initialCount := c.limitTable(node), node.GetStatistics().RecordCount
+	senderQuota := c.fillOtherQuotas(node)
+	initialCount := node.GetStatistics().RecordCount
 	for _, count := range []int{senderQuota / 2, senderQuota / 2, senderQuota + 1} {
 		c.restartNode(node)
 		for round := range uint64(count) {

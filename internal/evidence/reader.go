@@ -192,6 +192,10 @@ func (reader *pageReader) readConflict(peer *peerState, signed *protocol.SignedS
 	}
 	isVerified := false
 	for _, half := range reader.detector.findConflicts(verifier, &signed.Statement, signed.Signers) {
+		// Many sums can contain the vote that an earlier half has just proved.
+		if !reader.proofs.provesConflict(half, &signed.Statement, signed.Signers) {
+			continue
+		}
 		if half.verified == nil && reader.isOffender(half.getSignerID()) {
 			// If the half is valid, peer answers its next claim.
 			reader.announcer.announceRecord(half)
@@ -229,8 +233,12 @@ func (reader *pageReader) readMetered(peer *peerState) (hasMore bool) {
 // readStatement holds and forwards a proposal or seal.
 // A signer has one for each recent subject unless it is convicted, so those need no rate limit, which it could exhaust to hide one.
 func (reader *pageReader) readStatement(peer *peerState, signed *protocol.SignedStatement) {
+	if signed.Type.IsVote() {
+		reader.readConflict(peer, signed)
+		return
+	}
 	verifier := reader.findVerifier(peer, LogStatements, signed)
-	if verifier == nil || signed.Type.IsVote() || reader.store.findVerified(getSubject(verifier, &signed.Statement), signed) != nil {
+	if verifier == nil || reader.store.findVerified(getSubject(verifier, &signed.Statement), signed) != nil {
 		return
 	}
 	r := newVerifiedRecord(verifier, signed, ClassSigned)

@@ -81,6 +81,8 @@ type record struct {
 	claimants *big.Int
 	// counterpart, while the record is unverified, is one that conflicts with it. It makes the check proceed although either has left the store.
 	counterpart *record
+	// storeVerified, if set, adds the record to the store once its check has succeeded.
+	storeVerified func()
 	// sequence orders the entries by arrival. It is 0 for a record that is not in the store.
 	sequence uint64
 	// state, backlogSequence and receivedAtUnixMillis are as in [storedEntry].
@@ -96,6 +98,8 @@ type record struct {
 	log Log
 	// isAnnouncementDue is set while the record must be verified before it is announced.
 	isAnnouncementDue bool
+	// isMetered is set until the record is classified, if its owner is then to be charged for it.
+	isMetered bool
 	// isSuspect is set once the record has been queued because it conflicts with another.
 	isSuspect, isRemoved, isInvalid bool
 }
@@ -125,7 +129,7 @@ func (r *record) getOwnerID() protocol.MemberID {
 
 // needsCheck reports whether nothing would repeat the queued check of r.
 func (r *record) needsCheck() bool {
-	return r.verified == nil && !r.isInvalid && (r.hasCounterpart() || !r.isRemoved && (r.isSuspect || r.isAnnouncementDue))
+	return r.verified == nil && !r.isInvalid && (r.hasCounterpart() || !r.isRemoved && (r.isSuspect || r.isAnnouncementDue || r.storeVerified != nil))
 }
 
 func (r *record) hasCounterpart() bool { return r.counterpart != nil && !r.counterpart.isInvalid }
@@ -150,7 +154,7 @@ func (r *record) includesSigned(signed *protocol.SignedStatement) bool {
 	return r.verified != nil && r.hasContent(&signed.Statement) && findFirst(signed.Signers.Subtract(r.verified.Signers)) < 0
 }
 
-// buildClaim describes one sum, or the signatures of single members for one statement.
+// buildClaim describes records, which have one statement.
 func buildClaim(records []*record) *Claim {
 	first, s := records[0], records[0].getSubject()
 	claim := &Claim{SetNumber: s.setNumber, Type: first.statement.Type, Number: s.number, Content: getContent(first.statement), Signers: listSigners(records...)}
@@ -160,17 +164,20 @@ func buildClaim(records []*record) *Claim {
 	return claim
 }
 
-// listSigners takes one sum, or the signatures of single members.
+// listSigners returns the union of the signers of records.
 func listSigners(records ...*record) protocol.Bitmap {
-	if relayed := records[0].relayed; relayed != nil {
-		return relayed.Certificate.Signers
-	}
-	if records[0].signerIndex == noSigner {
-		return records[0].verified.Signers
+	if first := records[0]; len(records) == 1 && first.relayed != nil {
+		return first.relayed.Certificate.Signers
+	} else if len(records) == 1 && first.signerIndex == noSigner {
+		return first.verified.Signers
 	}
 	signers := protocol.NewBitmap(records[0].verifier.GetMemberCount())
 	for _, r := range records {
-		signers.Add(r.signerIndex)
+		if r.isSum() {
+			addAll(signers, listSigners(r))
+		} else {
+			signers.Add(r.signerIndex)
+		}
 	}
 	return signers
 }

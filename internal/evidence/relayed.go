@@ -1,28 +1,81 @@
 package evidence
 
 import (
+	"slices"
+
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
-// The engine verifies only the certificates that advance it, but another copy may have further signers.
-// Such a copy is held in ClassRelayed, and verified only once it conflicts with a statement or claim, or must be announced.
+// The engine verifies only the certificates and sums that advance it, but another may have further signers.
+// It is held in ClassRelayed, and verified only once it conflicts with a statement or claim, or must be announced as a certificate.
 
-// maxSubjectRelayedCount limits one sender's unverified certificates of one round. An honest member has one of each vote type.
-const maxSubjectRelayedCount = 4
+const (
+	// maxSubjectRelayedCount limits one sender's unverified certificates of one round. An honest member has one of each vote type.
+	maxSubjectRelayedCount = 4
+	// A sum that contains minReplacedSumCount unverified ones of its sender is checked, and replaces them. An honest collector's sums grow.
+	minReplacedSumCount = 3
+	// Beyond maxSubjectEntryCount entries of a sender about one round, each is checked before it is stored, because each is compared with all others.
+	maxSubjectEntryCount = 16
+	// One in requestedSampleInterval requested certificates is checked at once.
+	requestedSampleInterval = 64
+)
 
-func (in *intake) addChain(from protocol.MemberID, chain *wire.Chain) {
-	for index := range chain.Commits {
-		in.addRelayed(from, *chain.Commits[index].BuildCommit())
+// isPartialSum reports whether r is a relayed vote, or a sum of votes below their threshold.
+func (r *record) isPartialSum() bool {
+	return r.relayed != nil && r.statement.Type.IsVote() && !r.relayed.Certificate.IsCertificate()
+}
+
+func (in *intake) admitRelayed(added *record, isLate bool) {
+	sender := added.relayed.From
+	held := in.listRelayed(added.getSubject(), sender)
+	switch {
+	case added.isInvalid:
+		return
+	case len(held) >= maxSubjectEntryCount && added.verified == nil:
+		in.chargeEntry(sender)
+		in.chargeAllowance(sender)
+		added.storeVerified = func() { in.classifier.addPending(added, isLate) }
+		in.detector.queueVerification(sender, added)
+		return
+	case added.isPartialSum():
+		in.replaceSums(added, held)
+	default:
+		in.limitUnverified(slices.DeleteFunc(held, (*record).isPartialSum), maxSubjectRelayedCount)
 	}
-	for index := range chain.Certificates {
-		in.addRelayed(from, chain.Certificates[index].SignedStatement)
+	if !added.isInvalid {
+		in.classifier.addPending(added, isLate)
 	}
 }
 
-// addRelayed takes an unverified certificate by value, so that it does not retain the message.
-func (in *intake) addRelayed(from protocol.MemberID, certificate protocol.SignedStatement) {
-	in.addReceived(&Received{From: from, Statement: certificate.Statement, Certificate: &certificate})
+// replaceSums removes the sums in held that added contains, if those are worth its check. An unverified added could be a forged superset.
+// A verified or announced sum stays, so that a series of supersets postpones no claim.
+func (in *intake) replaceSums(added *record, held []*record) {
+	replaced := slices.DeleteFunc(held, func(r *record) bool {
+		isAwaited := r.claimants != nil || r.counterpart != nil
+		return r.verified != nil || r.state != statePending || isAwaited || *r.statement != *added.statement || findFirst(listSigners(r).Subtract(listSigners(added))) >= 0
+	})
+	if len(replaced) >= minReplacedSumCount && in.verifyNow(added) && !added.isInvalid {
+		for _, r := range replaced {
+			in.store.removeRecord(r)
+		}
+	}
+}
+
+// isRequestedCertificate reports whether an honest member may have to send thousands like added: it is its sender's
+// first certificate of a round for which the node has asked.
+func (in *intake) isRequestedCertificate(added *record) bool {
+	s := added.getSubject()
+	isInRange := in.source == SourceRefetched || in.source == SourceRequested && in.chain.computeDistance(s) >= -wire.MaxChainCertificateCount
+	return isInRange && added.relayed != nil && added.relayed.Certificate.IsCertificate() && !in.isOffender(added.relayed.From) && len(in.listRelayed(s, added.relayed.From)) == 0
+}
+
+// sampleRequested exposes a sender of forged certificates before it has sent many, because they cost it no allowance.
+// Each check is paid for by a request of this node.
+func (in *intake) sampleRequested(added *record) {
+	if in.random.IntN(requestedSampleInterval) == 0 {
+		in.detector.verifySum([]*record{added})
+	}
 }
 
 // listRelayed returns the certificates about s that the node holds from sender, oldest first.
@@ -46,8 +99,11 @@ func (in *intake) buildRelayedRecord(verifier *protocol.Verifier, received *Rece
 	if certificate.Signers.GetSize() != verifier.GetMemberCount() {
 		return nil
 	}
-	uncovered := certificate.Signers
-	for _, r := range in.listRelayed(getSubject(verifier, &certificate.Statement), received.From) {
+	s, uncovered := getSubject(verifier, &certificate.Statement), certificate.Signers
+	if !s.kind.IsVote() && uncovered.CountMembers() == 1 && in.store.holdsAccepted(s, certificate) {
+		return nil
+	}
+	for _, r := range in.listRelayed(s, received.From) {
 		held := r.relayed.Certificate
 		if held.Statement == certificate.Statement && (r.verified != nil && hasRequiredThreshold(held, certificate) || held.VoteSignature == certificate.VoteSignature && held.Signers.Equal(certificate.Signers)) {
 			uncovered = uncovered.Subtract(held.Signers)

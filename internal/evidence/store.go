@@ -3,6 +3,7 @@ package evidence
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -91,6 +92,8 @@ type owner struct {
 	id         protocol.MemberID
 	entryCount int
 	isChanged  bool
+	// oldestSequence is at most that of its oldest entry. A search from there passes no deleted key that the table has yet to commit.
+	oldestSequence uint64
 	// announced holds its records in stateAnnounced, oldest first, and some that were removed since.
 	announced []*record
 }
@@ -304,15 +307,16 @@ func buildUnknownSetKey(memberSetHash protocol.Hash) []byte {
 	return append([]byte{unknownSetIndex}, memberSetHash[:]...)
 }
 
-// takeUnknown removes and returns the oldest statement that addUnknown has stored for memberSetHash, or nil.
-func (s *store) takeUnknown(memberSetHash protocol.Hash) *Received {
-	for key, value := range scanPrefix(s.table, buildUnknownSetKey(memberSetHash)) {
+// takeUnknown removes and returns the oldest statement that addUnknown has stored for memberSetHash from firstSequence on, or nil.
+func (s *store) takeUnknown(memberSetHash protocol.Hash, firstSequence uint64) (_ *Received, sequence uint64) {
+	prefix := buildUnknownSetKey(memberSetHash)
+	for key, value := range s.table.ScanRange(appendNumber(prefix, firstSequence), appendNumber(prefix, math.MaxUint64), false) {
 		if entry := new(storedEntry); codec.Decode(value, entry) == nil && entry.received != nil {
 			s.removeEntry(entry.received.From, key)
-			return entry.received
+			return entry.received, parseLastNumber(key)
 		}
 	}
-	return nil
+	return nil, 0
 }
 
 func (s *store) flushChanges() {
@@ -335,10 +339,18 @@ func (s *store) flushChanges() {
 func (s *store) findOldestKey(ownerID protocol.MemberID) []byte {
 	s.flushChanges()
 	s.scheduler.cost += scanCost
-	for _, entryKey := range scanPrefix(s.table, buildOwnerKey(orderIndex, ownerID)) {
+	o, prefix := s.getOwner(ownerID), buildOwnerKey(orderIndex, ownerID)
+	for key, entryKey := range s.table.ScanRange(appendNumber(prefix, o.oldestSequence), appendNumber(prefix, math.MaxUint64), false) {
+		o.oldestSequence = parseLastNumber(key)
 		return entryKey
 	}
 	return nil
+}
+
+// holdsAccepted reports whether the node has acted on the proposal or seal signed, whose subject is key.
+func (s *store) holdsAccepted(key subject, signed *protocol.SignedStatement) bool {
+	held := s.findVerified(key, signed)
+	return held != nil && held.class == ClassAccepted
 }
 
 // findVerified returns a record that can replace signed, whose subject is key, or nil.

@@ -74,6 +74,9 @@ func (n *node) createServices() (err error) {
 		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.ReportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
 		NotifyRefetched: func(newestBatch uint64) { s.evidence.HandleRefetch(newestBatch) },
+		NotifyUnstored: func(from protocol.MemberID, certificates []protocol.LeaderCertificate, isRequested bool) {
+			s.evidence.HandleUnstored(from, certificates, isRequested)
+		},
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
 	s.persistence, err = persistence.New(persistence.Config{

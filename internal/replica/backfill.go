@@ -50,6 +50,8 @@ type Backfill struct {
 	// neither displace the responses of others nor cause repeated signature checks.
 	requests map[protocol.MemberID]*fetch
 	answered []*fetch
+	// isOverdue holds the peers that have yet to answer an expired request.
+	isOverdue map[protocol.MemberID]bool
 }
 
 // fetch is one request and, once that has arrived, its response.
@@ -90,7 +92,7 @@ func (gap *gapRepair) beginPass() {
 func NewBackfill(config Config) *Backfill {
 	return &Backfill{
 		config: config, wake: make(chan struct{}, 1), window: transferWindow{size: urgentBatchCount},
-		requests: make(map[protocol.MemberID]*fetch),
+		requests: make(map[protocol.MemberID]*fetch), isOverdue: make(map[protocol.MemberID]bool),
 	}
 }
 
@@ -110,7 +112,10 @@ func (service *Backfill) HandleMessage(from protocol.MemberID, body wire.Body) {
 		request.answeredAt, request.certificates = time.Now(), response.Certificates
 		service.answered = append(service.answered, request)
 		channels.TrySend(service.wake, struct{}{})
+		return
 	}
+	service.config.notifyUnstored(from, response.Certificates, service.isOverdue[from])
+	delete(service.isOverdue, from)
 }
 
 // CheckGaps starts a repair if the archive has a gap.
@@ -128,7 +133,9 @@ func (service *Backfill) RepairGaps(ctx context.Context) {
 	for ctx.Err() == nil {
 		service.refreshGaps()
 		for _, answered := range service.takeAnswered() {
+			gaps := service.config.Archive.ListGaps()
 			service.handleResponse(answered)
+			service.config.notifyUnstored(answered.peer, listUnstored(answered.certificates, gaps, service.config.Archive.ListGaps()), true)
 			service.refreshGaps()
 		}
 		var due, verificationDue <-chan time.Time
@@ -153,6 +160,18 @@ func (service *Backfill) RepairGaps(ctx context.Context) {
 	}
 }
 
+// listUnstored returns certificates without the prefix of descending batches that were in a gap before their response was handled, and are in none after.
+func listUnstored(certificates []protocol.LeaderCertificate, before, after []archive.Gap) []protocol.LeaderCertificate {
+	for index := range certificates {
+		batch := certificates[index].Header.Batch
+		containsBatch := func(gap archive.Gap) bool { return gap.From <= batch && batch <= gap.To }
+		if batch != certificates[0].Header.Batch-uint64(index) || !slices.ContainsFunc(before, containsBatch) || slices.ContainsFunc(after, containsBatch) {
+			return certificates[index:]
+		}
+	}
+	return nil
+}
+
 // verifyNextRun checks stored signatures while no gap can be fetched.
 func (service *Backfill) verifyNextRun() {
 	startTime := time.Now()
@@ -166,7 +185,12 @@ func (service *Backfill) verifyNextRun() {
 func (service *Backfill) takeAnswered() (answered []*fetch) {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
-	maps.DeleteFunc(service.requests, func(_ protocol.MemberID, request *fetch) bool { return time.Since(request.sentAt) > requestLifetime })
+	for peer, request := range service.requests {
+		if time.Since(request.sentAt) > requestLifetime {
+			delete(service.requests, peer)
+			service.isOverdue[peer] = true
+		}
+	}
 	answered, service.answered = service.answered, nil
 	return answered
 }

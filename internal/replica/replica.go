@@ -35,6 +35,14 @@ type Config struct {
 	NotifyArchiveChanged func()
 	// NotifyRefetched, if not nil, follows it with the newest of those batches.
 	NotifyRefetched func(newestBatch uint64)
+	// NotifyUnstored, if not nil, takes the unverified certificates of a response of from that the archive has not stored. It must not block.
+	NotifyUnstored func(from protocol.MemberID, certificates []protocol.LeaderCertificate, isRequested bool)
+}
+
+func (config *Config) notifyUnstored(from protocol.MemberID, certificates []protocol.LeaderCertificate, isRequested bool) {
+	if len(certificates) > 0 && config.NotifyUnstored != nil {
+		config.NotifyUnstored(from, certificates, isRequested)
+	}
 }
 
 func (config *Config) notifyStored(newest *protocol.LeaderCertificate) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/lab/testnet"
@@ -29,16 +30,16 @@ func TestAccusationThrottlesOnlyVotesAndWakeUpsUntilItEnds(t *testing.T) {
 		t.Helper()
 		service, _ := newIdleService(t)
 		service.config.Accused = table
-		var expected, actual []wire.Body
+		var expected, actual [][]evidence.Carried
 		for _, body := range []wire.Body{vote, laterSetVote, new(wire.Proposal), new(wire.ForwardedProposal), new(wire.Seal), &wire.Anchor{Anchor: protocol.Anchor{Seal: new(protocol.SealClaim)}}} {
 			if service.ObserveMessage(from, &wire.Message{Body: body}, 1); body != vote || !isThrottled {
-				expected = append(expected, body)
+				expected = append(expected, evidence.ListCarried(body))
 			}
 		}
 		require.Len(t, service.received.wake, 1, "a statement is written at once")
 		service.HandleFrame(from, frame)
 		for _, received := range service.inbox.received[:len(service.inbox.received)-1] {
-			actual = append(actual, received.message.Body)
+			actual = append(actual, received.statements)
 		}
 		require.Equal(t, expected, actual)
 		require.Equal(t, frame, service.inbox.received[len(expected)].frame)
@@ -74,4 +75,16 @@ func TestProvisionalProofReachesTheEngineOnlyWithAProvedAge(t *testing.T) {
 	require.False(t, config.Accused.GetSnapshot(true).IsProvisional(3))
 	require.True(t, config.Accused.IsAccused(3))
 	require.Equal(t, 1, config.Engine.Inbox.CountEvents())
+}
+
+func TestVoteOfAReinstatedMemberIsKeptBeforeThePassThatReleasesIt(t *testing.T) {
+	parameters := protocol.GetDefaultParameters()
+	parameters.EpochLength = 4
+	network := testnet.New(4, 1, parameters)
+	service := newService(t, buildConfig(t, network.Trust))
+	service.config.Accused.PublishEvidence(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)), []protocol.MemberID{3})
+	_, second := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{3}}, nil)
+	_, third := second.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+	sendVote(service, third, protocol.TypeSkip, 100)
+	require.Len(t, service.inbox.received, 1)
 }

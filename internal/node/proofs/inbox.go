@@ -14,9 +14,6 @@ const (
 	sharedQueueSize = 16 << 20
 	// maxDeferredInputSize is the size of the input from which a message starts a pass. Less waits for the one between two rounds.
 	maxDeferredInputSize = sharedQueueSize / 16
-	// maxPostponedSize is the size of a throttled sender's messages from which its link is not read.
-	maxPostponedSize       = 32 << 10
-	postponedRetryInterval = 100 * time.Millisecond
 	// maxOpenRequestCount bounds the unthrottled responses that one peer can save up.
 	maxOpenRequestCount = 16
 )
@@ -32,40 +29,50 @@ func (shares *memoryShares) reserveSize(from protocol.MemberID, size, memberCoun
 	if shares.totalSize >= sharedQueueSize && shares.sizes[from] >= sharedQueueSize/memberCount {
 		return false
 	}
+	shares.addSize(from, size)
+	return true
+}
+
+func (shares *memoryShares) addSize(from protocol.MemberID, size int) {
 	if shares.sizes == nil {
 		shares.sizes = make(map[protocol.MemberID]int)
 	}
 	shares.sizes[from], shares.totalSize = shares.sizes[from]+size, shares.totalSize+size
-	return true
 }
 
 func (shares *memoryShares) releaseInputs(inputs []input) {
 	for _, released := range inputs {
-		shares.sizes[released.from], shares.totalSize = shares.sizes[released.from]-released.size, shares.totalSize-released.size
+		shares.addSize(released.from, -released.size)
 	}
 }
 
-// input is a message that carries a statement or, if message is nil, a frame of the evidence lane.
+// input is a message that carries statements or, if statements is empty, a frame of the evidence lane.
 type input struct {
-	from    protocol.MemberID
-	message *wire.Message
-	frame   []byte
-	size    int
+	from protocol.MemberID
+	// message is set only for the log of received statements, and statements only for the machine.
+	message    *wire.Message
+	statements []evidence.Carried
+	frame      []byte
+	size       int
 	// sequence counts from 1.
-	sequence uint64
-	// isResponse is set for history that the node has requested.
-	isResponse bool
+	sequence   uint64
+	receivedAt time.Duration
+	source     evidence.Source
+	// isBulk is set for a message that may have thousands of statements.
+	isBulk bool
 }
 
 // inbox gathers the input of the evidence machine without waking its goroutine. The engine's input is never dropped.
 type inbox struct {
-	mutex             sync.Mutex
-	calls             []func(*evidence.Machine)
-	received          []input
-	receivedSize      int
-	shares            memoryShares
-	lastSequence      uint64
-	openRequestCounts map[protocol.MemberID]int
+	mutex        sync.Mutex
+	calls        []func(*evidence.Machine)
+	received     []input
+	receivedSize int
+	// Bulk messages have their own shares, so that they displace no vote of their sender.
+	shares, bulkShares memoryShares
+	lastSequence       uint64
+	openRequestCounts  map[protocol.MemberID]int
+	reads              readControl
 }
 
 func (inbox *inbox) pushCall(call func(*evidence.Machine)) {
@@ -83,22 +90,38 @@ func (inbox *inbox) recordRequest(recipients []protocol.MemberID) {
 	}
 }
 
+func (inbox *inbox) getShares(queued *input) *memoryShares {
+	if queued.isBulk {
+		return &inbox.bulkShares
+	}
+	return &inbox.shares
+}
+
 // pushInput sets the sequence of added, and reports whether the input since the last pass needs another at once.
 func (inbox *inbox) pushInput(added *input, memberCount int) (needsPass bool) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	inbox.lastSequence++
 	added.sequence = inbox.lastSequence
-	if added.message != nil && inbox.openRequestCounts[added.from] > 0 {
-		_, added.isResponse = added.message.Body.(*wire.Chain)
+	shares, isStalled := inbox.getShares(added), inbox.reads.isStalled(added.receivedAt)
+	// While the machine works, it bounds a sender's bulk messages by not reading further ones.
+	if added.isBulk && !isStalled {
+		shares.addSize(added.from, added.size)
+	} else if !shares.reserveSize(added.from, added.size, memberCount) {
+		return true
 	}
-	if added.isResponse {
-		inbox.openRequestCounts[added.from]--
-	}
-	if inbox.shares.reserveSize(added.from, added.size, memberCount) {
-		inbox.received, inbox.receivedSize = append(inbox.received, *added), inbox.receivedSize+added.size
-	}
-	return inbox.receivedSize >= maxDeferredInputSize
+	inbox.received, inbox.receivedSize = append(inbox.received, *added), inbox.receivedSize+added.size
+	isSuspended := inbox.reads.countInput(added)
+	return isSuspended || inbox.receivedSize >= maxDeferredInputSize
+}
+
+// takeRequest reports whether from has an open request, and counts that as answered.
+func (inbox *inbox) takeRequest(from protocol.MemberID) bool {
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	count := inbox.openRequestCounts[from]
+	inbox.openRequestCounts[from] = max(0, count-1)
+	return count > 0
 }
 
 func (inbox *inbox) takeInput() (calls []func(*evidence.Machine), received []input, lastSequence uint64) {
@@ -109,67 +132,12 @@ func (inbox *inbox) takeInput() (calls []func(*evidence.Machine), received []inp
 	return calls, received, inbox.lastSequence
 }
 
-func (inbox *inbox) releaseInputs(handled []input) {
+// finishPass releases the handled inputs, and takes the members whose links are not to be read. A pass that a slow disk has stopped suspends nobody.
+func (inbox *inbox) finishPass(now time.Duration, handled []input, throttled []protocol.MemberID, isBacklogged bool) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
-	inbox.shares.releaseInputs(handled)
-}
-
-// postponedInput holds the messages that wait for a throttled sender's rate, or for a commit of a backlogged table.
-// The engine has received them already.
-type postponedInput struct {
-	// inputs is in ascending order of sequence.
-	inputs []input
-	// throttledSizes holds the size of each throttled sender's inputs.
-	throttledSizes map[protocol.MemberID]int
-	retryAt        time.Duration
-}
-
-// passInput passes the calls first, so that the machine does not hold the votes that a certificate contains.
-func (service *Service) passInput() {
-	calls, inputs, lastSequence := service.inbox.takeInput()
-	machine, postponed := service.machine, &service.postponed
-	for _, call := range calls {
-		call(machine)
+	for index := range handled {
+		inbox.getShares(&handled[index]).releaseInputs(handled[index : index+1])
 	}
-	now := service.config.Clock.ReadMonotonic()
-	if now >= postponed.retryAt {
-		inputs = append(postponed.inputs, inputs...)
-		*postponed = postponedInput{throttledSizes: make(map[protocol.MemberID]int), retryAt: now + postponedRetryInterval}
-	}
-	handled := inputs[:0]
-	for _, next := range inputs {
-		isThrottled := next.message != nil && !next.isResponse && (postponed.throttledSizes[next.from] > 0 || machine.IsThrottled(now, next.from))
-		if isThrottled {
-			postponed.throttledSizes[next.from] += next.size
-		}
-		switch {
-		case next.message == nil:
-			machine.HandleFrame(now, next.from, next.frame)
-		case isThrottled || service.table.IsBacklogged():
-			postponed.inputs = append(postponed.inputs, next)
-			continue
-		case next.isResponse:
-			machine.HandleResponse(now, next.from, next.message.Body)
-		default:
-			machine.HandleMessage(now, next.from, next.message.Body)
-		}
-		handled = append(handled, next)
-	}
-	service.inbox.releaseInputs(handled)
-	service.config.Admission.SuspendReads(postponed.listSuspended())
-	service.unhandledSequence = lastSequence + 1
-	if len(postponed.inputs) > 0 {
-		service.unhandledSequence = postponed.inputs[0].sequence
-	}
-}
-
-// listSuspended returns the senders whose links are not to be read. A slow disk suspends none.
-func (postponed *postponedInput) listSuspended() (ids []protocol.MemberID) {
-	for id, size := range postponed.throttledSizes {
-		if size >= maxPostponedSize {
-			ids = append(ids, id)
-		}
-	}
-	return ids
+	inbox.reads.finishPass(now, handled, throttled, isBacklogged)
 }

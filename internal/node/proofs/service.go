@@ -20,6 +20,7 @@ import (
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/evidencetable"
@@ -81,16 +82,16 @@ type Service struct {
 
 	statistics atomic.Pointer[Statistics]
 	// The fields from machine to hasUnsavedProof belong to runMachine.
-	machine   *evidence.Machine
-	table     *evidencetable.Table
-	commits   committer
-	postponed postponedInput
+	machine *evidence.Machine
+	table   *evidencetable.Table
+	commits committer
+	waiting waitingInput
 	// unhandledSequence is the lowest of an input that the machine has yet to take.
 	unhandledSequence uint64
 	// isRestored is set once the machine has the received statements of earlier processes.
-	isRestored         bool
-	damageCount        int
-	nextQuotaWarningAt map[protocol.MemberID]time.Duration
+	isRestored    bool
+	damageCount   int
+	nextWarningAt map[senderWarning]time.Duration
 	// provisional is the argument of the latest SetProvisionalProofs.
 	provisional map[*protocol.Evidence][]protocol.MemberID
 	// awaitsProofSync is set from a [consensus.Actions] that has it until the end of the next pass.
@@ -116,6 +117,8 @@ type Service struct {
 	departed     chan struct{}
 	// claimsGeneration increases whenever a node without links must compare all claims again.
 	claimsGeneration atomic.Uint64
+	// reviewedSetNumber is that of the latest member set whose reinstatements config.Accused reflects.
+	reviewedSetNumber atomic.Uint32
 }
 
 // New restores the stored proofs. It starts no goroutine. The caller must call Close.
@@ -128,7 +131,8 @@ func New(config Config) (*Service, error) {
 	service := &Service{
 		config: config, received: received, writer: newFindingsWriter(&config, urgentWake),
 		wake: make(chan struct{}, 1), urgentWake: urgentWake, expiry: make(chan struct{}, 1),
-		inbox: inbox{openRequestCounts: make(map[protocol.MemberID]int)}, nextQuotaWarningAt: make(map[protocol.MemberID]time.Duration),
+		inbox:   inbox{openRequestCounts: make(map[protocol.MemberID]int), reads: readControl{admission: config.Admission, waitingCounts: make(map[protocol.MemberID]int)}},
+		waiting: waitingInput{throttledSizes: make(map[protocol.MemberID]int)}, nextWarningAt: make(map[senderWarning]time.Duration),
 		commits: committer{results: make(chan error, 1), failures: failureLog{logger: config.Logger, message: "evidence write failed; this node keeps it in memory"}},
 		uploads: make(chan *upload, maxQueuedTransferCount), departed: make(chan struct{}, 1),
 	}
@@ -180,14 +184,45 @@ func (service *Service) ObserveMessage(from protocol.MemberID, message *wire.Mes
 	if service.verified.isCopy(message.Body) && !service.received.isIncomplete(service.config.Clock.ReadMonotonic()) {
 		return
 	}
-	// Other messages of an accused member may cite another member's seal.
-	if vote, isVote := message.Body.(*wire.Vote); evidence.CarriesStatement(message.Body) && (!isVote || !service.isAccusedIn(from, vote.Statement.MemberSetHash)) {
-		added, memberCount := input{from: from, message: message, size: size + core.MessageOverhead}, service.config.Trust.GetLatestVerifier().GetMemberCount()
-		if service.inbox.pushInput(&added, memberCount) {
-			service.WakeMachine()
+	source := evidence.SourceLink
+	switch body := message.Body.(type) {
+	case *wire.Vote:
+		// Other messages of an accused member may have another member's statement.
+		if service.isAccusedIn(from, body.Statement.MemberSetHash) {
+			return
 		}
-		service.received.queueMessage(service.config.Clock.ReadMonotonic(), added, memberCount)
+	case *wire.Chain:
+		if service.inbox.takeRequest(from) {
+			source = evidence.SourceRequested
+		}
+	case *wire.HistoryResponse:
+		// The archive stores most of these, and the others arrive through HandleUnstored.
+		return
 	}
+	service.queueStatements(from, source, message, size)
+}
+
+// HandleUnstored implements replica.Config.NotifyUnstored.
+func (service *Service) HandleUnstored(from protocol.MemberID, certificates []protocol.LeaderCertificate, isRequested bool) {
+	source, message := evidence.SourceLink, &wire.Message{Body: &wire.HistoryResponse{Certificates: certificates}}
+	if isRequested {
+		source = evidence.SourceRefetched
+	}
+	service.queueStatements(from, source, message, len(codec.Encode(message)))
+}
+
+func (service *Service) queueStatements(from protocol.MemberID, source evidence.Source, message *wire.Message, size int) {
+	statements := evidence.ListCarried(message.Body)
+	if len(statements) == 0 {
+		return
+	}
+	now, memberCount := service.config.Clock.ReadMonotonic(), service.config.Trust.GetLatestVerifier().GetMemberCount()
+	added := input{from: from, statements: statements, size: size + core.MessageOverhead, receivedAt: now, source: source, isBulk: message.IsBulk()}
+	if service.inbox.pushInput(&added, memberCount) {
+		service.WakeMachine()
+	}
+	added.message, added.statements = message, nil
+	service.received.queueMessage(now, added, memberCount)
 }
 
 // isAccusedIn is false if the member set may have reinstated id, which this node learns late during a partition.
@@ -196,12 +231,13 @@ func (service *Service) isAccusedIn(id protocol.MemberID, memberSetHash protocol
 		return false
 	}
 	number, isKnown := service.config.Trust.FindSetNumber(memberSetHash)
-	return isKnown && (number == 0 || service.config.Trust.FindReinstatement(id, number-1) != number)
+	return isKnown && number <= service.reviewedSetNumber.Load()
 }
 
 // HandleFrame takes a frame of the evidence lane, on its link's goroutine. That of an accused member waits for the next pass.
 func (service *Service) HandleFrame(from protocol.MemberID, frame []byte) {
-	service.inbox.pushInput(&input{from: from, frame: frame, size: len(frame) + core.MessageOverhead}, service.config.Trust.GetLatestVerifier().GetMemberCount())
+	added := input{from: from, frame: frame, size: len(frame) + core.MessageOverhead, receivedAt: service.config.Clock.ReadMonotonic()}
+	service.inbox.pushInput(&added, service.config.Trust.GetLatestVerifier().GetMemberCount())
 	if !service.config.Accused.IsAccused(from) {
 		channels.SendSignal(service.wake)
 	}
@@ -335,28 +371,34 @@ func (service *Service) runMachine(ctx context.Context) {
 func (service *Service) advanceMachine() time.Duration {
 	// The age is that of a header that passInput gives the machine, or of an earlier one.
 	service.machine.SetProvedAge(service.requestProvedAge())
-	service.passInput()
+	hasMoreInput := service.passInput()
 	service.exchangeTransfers()
+	setNumber := service.config.Trust.GetLatestVerifier().MemberSet.Number
 	output := service.machine.AdvanceState(service.config.Clock.ReadMonotonic())
 	if output.NeedsClaimReread {
 		service.claimsGeneration.Add(1)
 	}
-	service.warnOfFullQuotas(output.OverQuota)
+	service.handleFloods(&output)
 	for _, send := range output.Sends {
 		service.config.Links.SendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)
 	}
 	service.handleProofs(&output)
+	service.reviewedSetNumber.Store(setNumber)
 	if fork := output.Fork; fork != nil && !service.config.IsForked() {
 		service.config.Engine.ReportFork(&fork.First, &fork.Second)
 	}
 	service.advanceCommits()
 	service.statistics.Store(&Statistics{Statistics: service.machine.GetStatistics(), Usage: service.table.GetUsage(), DamageCount: service.damageCount})
+	if hasMoreInput {
+		return 0
+	}
 	return output.Deadline
 }
 
 // storeRemainder runs after all goroutines have ended. It stores every statement that the node has received.
 func (service *Service) storeRemainder() error {
-	service.passInput()
+	for service.passInput() || service.table.IsBacklogged() && service.commitNow() == nil {
+	}
 	service.exchangeTransfers()
 	if service.machine.AdvanceState(service.config.Clock.ReadMonotonic()).HasProofChange {
 		service.writer.queueProofs(service.machine.ListProofs())

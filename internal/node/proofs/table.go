@@ -21,9 +21,6 @@ const tableFileName = "table"
 // A commit is postponed for up to maxCommitInterval while the log of received statements has all input, and the changes are below minCommitSize bytes.
 const maxCommitInterval, minCommitSize = 30 * time.Second, 64 << 10
 
-// quotaWarningInterval separates two warnings about one sender.
-const quotaWarningInterval = time.Hour
-
 // committer holds the state of the table's commits. It belongs to runMachine.
 type committer struct {
 	// running is nil unless a commit is being written. Its result arrives on results.
@@ -69,10 +66,15 @@ func (service *Service) openMachine(proofs []evidence.Proof) error {
 
 // restoreStatements precedes the first commit of a machine.
 func (service *Service) restoreStatements() {
-	service.isRestored = true
+	// The commits of a long replay must not release the rest of the log.
+	service.isRestored, service.unhandledSequence = true, 0
+	var commitErr error
 	service.machine.RestoreTable()
 	err := evidencelog.ReadReceived(service.config.DataDirectory, func(received evidencelog.Received) {
 		service.machine.RestoreMessage(service.config.Clock.ReadMonotonic(), received.From, received.Message.Body)
+		if commitErr == nil && service.table.IsBacklogged() {
+			commitErr = service.commitNow()
+		}
 	})
 	if err != nil {
 		service.config.Logger.Warn("some received statements are unreadable", "error", err)
@@ -170,30 +172,27 @@ func (service *Service) waitForCommit(ctx context.Context, machine *evidence.Mac
 	return isCurrent
 }
 
-// closeTable commits everything that the machine has taken.
-func (service *Service) closeTable() error {
+// commitNow waits for a commit of everything that the machine has taken.
+func (service *Service) commitNow() error {
 	if service.commits.running != nil {
 		_ = service.finishCommit() // The next commit repeats it.
 	}
-	// After a failure, the next process continues as replaceMachine does.
-	if !service.isRestored || service.table.GetFailure() != nil {
-		return service.table.Close()
+	if failure := service.table.GetFailure(); failure != nil {
+		return failure
 	}
 	service.beginCommit()
-	err := service.finishCommit()
-	// The table has reported the damage, and Close deletes its file.
-	if errors.Is(err, evidencetable.ErrDamaged) {
+	return service.finishCommit()
+}
+
+// closeTable commits everything that the machine has taken.
+func (service *Service) closeTable() error {
+	if !service.isRestored {
+		return service.table.Close()
+	}
+	err := service.commitNow()
+	// After a failure, the next process continues as replaceMachine does.
+	if service.table.GetFailure() != nil {
 		err = nil
 	}
 	return errors.Join(err, service.table.Close())
-}
-
-func (service *Service) warnOfFullQuotas(senders []protocol.MemberID) {
-	now := service.config.Clock.ReadMonotonic()
-	for _, id := range senders {
-		if now >= service.nextQuotaWarningAt[id] {
-			service.nextQuotaWarningAt[id] = now + quotaWarningInterval
-			service.config.Logger.Warn("a member has filled its quota of the evidence table within a day; its oldest statements are deleted", "sender", id)
-		}
-	}
 }

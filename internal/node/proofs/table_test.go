@@ -165,29 +165,6 @@ func TestFaultyDiskStopsNoComparisonAndLosesNoStatement(t *testing.T) {
 	}
 }
 
-func TestThrottledSenderIsSuspendedAndLosesNoStatement(t *testing.T) {
-	t.Parallel()
-	network, uptime := testnet.New(4, 1, protocol.GetDefaultParameters()), time.Duration(0)
-	config := buildConfig(t, network.Trust)
-	config.Clock = core.NewClock(config.Clock.ReadWallClock, func() time.Duration { return uptime })
-	service := newService(t, config)
-	const voteCount = 400
-	for offset := range uint64(voteCount) {
-		sendVote(service, network, protocol.TypeSkip, 1000+offset)
-	}
-	service.advanceMachine()
-	require.True(t, config.Admission.IsSuspended(3))
-	require.False(t, config.Admission.IsSuspended(2))
-	require.Equal(t, admission.DatagramExcess, config.Admission.ChargeDatagram(uptime, 3))
-	require.EqualValues(t, service.GetStatistics().RecordCount+1, service.unhandledSequence, "the received log must keep the postponed votes")
-	for uptime < 10*time.Second {
-		uptime += time.Second
-		service.advanceMachine()
-	}
-	require.False(t, config.Admission.IsSuspended(3))
-	require.Equal(t, voteCount, service.GetStatistics().RecordCount)
-}
-
 func TestRequestedHistoryThrottlesNobody(t *testing.T) {
 	service, network := newIdleService(t)
 	chain, certificate := new(wire.Chain), signFirstRound(network, protocol.TypeSkip, 1)
@@ -198,7 +175,7 @@ func TestRequestedHistoryThrottlesNobody(t *testing.T) {
 	service.HandleActions(&consensus.Actions{Sends: []consensus.Send{{To: []protocol.MemberID{2}, Message: &wire.Message{Body: new(wire.SyncRequest)}}}})
 	for sender, expected := range map[protocol.MemberID]bool{2: false, 3: true} {
 		service.ObserveMessage(sender, &wire.Message{Body: chain}, 1)
-		service.advanceMachine()
+		passAllInput(service)
 		require.Equal(t, expected, service.machine.IsThrottled(0, sender))
 	}
 }
@@ -246,7 +223,7 @@ func TestFullQuotasFitInTheSmallestTable(t *testing.T) {
 	for round := range uint64(4000) {
 		statement := protocol.Statement{Type: protocol.TypeCommit, MemberSetHash: network.Verifier.MemberSetHash, Round: 1000 + round*2654435761%(1<<32)}
 		for sender := range protocol.MemberID(4) {
-			service.machine.HandleResponse(0, sender, &wire.Vote{Statement: statement})
+			service.machine.RestoreMessage(0, sender, &wire.Vote{Statement: statement})
 		}
 		if round%64 == 0 {
 			service.beginCommit()

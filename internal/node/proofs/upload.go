@@ -115,10 +115,10 @@ func (service *Service) exchangeTransfers() {
 	}
 }
 
-// passUpload only compares a signed upload that the table cannot take yet. Its sender repeats it.
+// passUpload only compares a signed upload that the table cannot take yet, or whose sender has used up its allowance. Its sender repeats it.
 func (service *Service) passUpload(received *upload) {
 	machine, now := service.machine, service.config.Clock.ReadMonotonic()
-	if received.origin == nil || machine.IsThrottled(now, received.origin.id) || service.table.IsBacklogged() {
+	if received.origin == nil || machine.IsThrottled(now, received.origin.id) || machine.IsExpelled(now, received.origin.id) || service.table.IsBacklogged() {
 		machine.HandleTransfer(&received.transfer)
 		return
 	}

@@ -1,0 +1,160 @@
+package evidence_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// defaultSenderQuota is that of 300 members with the default evidence_max_bytes.
+const defaultSenderQuota = 19_400
+
+// newFullCluster returns 4 members. Each sender has defaultSenderQuota at the first node, and the others have used all of theirs.
+func newFullCluster(t *testing.T) *cluster {
+	c := newModelCluster(t, 4, 1)
+	node := c.nodes[0]
+	node.table.LimitSize = defaultSenderQuota * 16 / 3 * 480
+	for sender := range protocol.MemberID(3) {
+		node.RestoreMessage(c.now, 1+sender, buildUnknownSetChain(c, defaultSenderQuota))
+	}
+	return c
+}
+
+func buildUnknownSetChain(c *cluster, length int) *wire.Chain {
+	chain := &wire.Chain{Certificates: make([]wire.Certificate, length)}
+	for index := range chain.Certificates {
+		statement := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: buildHash(1), Round: c.random.Uint64()}
+		chain.Certificates[index].SignedStatement = protocol.SignedStatement{Statement: statement, Signers: protocol.NewBitmap(4, 0, 1, 2)}
+	}
+	return chain
+}
+
+func TestFlooderLosesItsLinksBeforeItsHalf(t *testing.T) {
+	t.Parallel()
+	for name, sendFlood := range map[string]func(c *cluster, node *testNode){
+		"distant votes at the permitted rate": func(c *cluster, node *testNode) {
+			c.sendDistantVotes(16, node)
+			c.runFor(time.Second)
+		},
+		"requested chains of unknown sets": func(c *cluster, node *testNode) {
+			node.HandleCarried(c.now, evidence.SourceRequested, 0, evidence.ListCarried(buildUnknownSetChain(c, wire.MaxChainCertificateCount)))
+		},
+		"requested chains of forged certificates": func(c *cluster, node *testNode) {
+			chain := buildUnknownSetChain(c, wire.MaxChainCertificateCount)
+			for index := range chain.Certificates {
+				chain.Certificates[index].MemberSetHash = c.verifier.MemberSetHash
+			}
+			node.HandleCarried(c.now, evidence.SourceRequested, 0, evidence.ListCarried(chain))
+		},
+		"uploads": func(c *cluster, node *testNode) {
+			transfer := new(evidence.Transfer)
+			for _, certificate := range buildUnknownSetChain(c, 128).Certificates {
+				transfer.Statements = append(transfer.Statements, certificate.SignedStatement)
+			}
+			node.HandleLeaverTransfer(c.now, 0, transfer)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newFullCluster(t)
+			west, east := c.splitNodes(1)
+			sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, west, east)
+			for node := west[0]; !node.IsExpelled(c.now, 0); {
+				sendFlood(c, node)
+				require.Zero(t, node.GetStatistics().EarlyEvictionCount)
+			}
+			c.runStep()
+			c.healAndRequireProofs(c.faultyMembers)
+			require.NotEmpty(t, west[0].stored.Expulsions)
+		})
+	}
+}
+
+func TestExpulsionLastsUntilTheAllowanceCoversTheExcess(t *testing.T) {
+	c := newFullCluster(t)
+	node := c.nodes[0]
+	for range 2 {
+		require.False(t, node.IsExpelled(c.now, 0))
+		deliverMessage(0, buildUnknownSetChain(c, wire.MaxChainCertificateCount), node)
+	}
+	require.True(t, node.IsExpelled(c.now+21*time.Hour, 0))
+	require.False(t, node.IsExpelled(c.now+22*time.Hour, 0))
+}
+
+func TestHistoryAndDelayedInputExpelNobody(t *testing.T) {
+	c := newFullCluster(t)
+	node, chain := c.nodes[0], new(wire.Chain)
+	for round := range uint64(3 * wire.MaxChainCertificateCount) {
+		chain.Certificates = append(chain.Certificates, *c.buildRedundant(protocol.TypeSkip, 100+round))
+	}
+	node.HandleCarried(c.now, evidence.SourceRequested, 2, evidence.ListCarried(chain))
+	node.HandleCarried(c.now, evidence.SourceDelayed, 3, evidence.ListCarried(chain))
+	c.runFor(3 * time.Second)
+	require.Empty(t, node.stored.Expulsions)
+	require.False(t, node.isOffender(2))
+}
+
+// The forged certificates make their sender an offender, whose vote must then be verified before it is announced.
+func TestForgedCertificatesDelayNoVoteOfTheirSender(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:2])
+	chain := buildUnknownSetChain(c, wire.MaxChainCertificateCount)
+	for index := range chain.Certificates {
+		chain.Certificates[index].MemberSetHash, chain.Certificates[index].Round = c.verifier.MemberSetHash, 1000+uint64(index/8)
+	}
+	deliverMessage(0, chain, c.nodes[:2]...)
+	c.requireProofs(c.faultyMembers)
+}
+
+func TestValidSumAmongManyForgedOnesOfItsRoundIsProved(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	for variant := range uint64(100) {
+		forged := c.signCurrentRound(protocol.TypePrepare, 0)
+		forged.HeaderHash = buildHash(variant)
+		relaySum(forged, c.nodes[0])
+	}
+	require.Less(t, c.nodes[0].GetStatistics().RecordCount, 25)
+	relaySum(c.signCurrentRound(protocol.TypeCommit, 0), c.nodes[0])
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes[1])
+	c.requireProofs(c.faultyMembers)
+}
+
+// Expected failure: the votes of each new round are no flood, because an honest member sends them too.
+func TestKnownIssueFullTableLosesHalfToOrdinaryStatements(t *testing.T) {
+	isProved := func(roundCount int) bool {
+		c := newModelCluster(t, 4, 3)
+		node, round := c.nodes[0], c.round
+		c.limitTable(node)
+		for range roundCount {
+			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 1), node)
+			c.commitRound(c.listQuorum(false), c.nodes)
+		}
+		require.Empty(t, node.stored.Expulsions)
+		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, round, 2), node)
+		c.runFor(proofTimeout)
+		return node.accused[0]
+	}
+	require.True(t, isProved(400), "control: the table has room")
+	knownissue.RequireReproduced(t, !isProved(500))
+}
+
+// Expected failure: peers read the newest claims first, and those about rounds far ahead at one page in 6 s.
+func TestKnownIssueOwnClaimsDelayProof(t *testing.T) {
+	isProved := func(claimCount int) bool {
+		c := newModelCluster(t, 4, 2)
+		c.runFor(proofTimeout)
+		for index, voteType := range []protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip} {
+			c.sendStatement(0, c.buildStatement(voteType, 1000, 0), c.nodes[index])
+		}
+		c.sendDistantVotes(claimCount, c.nodes...)
+		c.runFor(proofTimeout)
+		return c.nodes[0].accused[0]
+	}
+	require.True(t, isProved(60), "control: the claims fit in one page")
+	knownissue.RequireReproduced(t, !isProved(1000))
+}

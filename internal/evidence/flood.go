@@ -1,0 +1,80 @@
+package evidence
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// A node refuses no statement that has reached it, so only closing a sender's links keeps a flood from displacing
+// that sender's older entries. Each sender therefore has a daily allowance for the entries that an honest member rarely causes.
+const (
+	// minFloodAllowance exceeds one whole [wire.Chain]. A larger quota raises the allowance to 1/floodAllowanceDivisor of it.
+	minFloodAllowance     = wire.MaxChainCertificateCount + 256
+	floodAllowanceDivisor = 5
+	// formerMemberFactor enlarges the allowance of a leaver, which uploads other members' statements.
+	formerMemberFactor = 4
+)
+
+// retainedRate is for one sender's entries about recent rounds that outlast their classification. It covers an honest collector's own votes, certificates and sums.
+var retainedRate = admission.Rate{PerSecond: 24, Burst: 256}
+
+// Expulsion asks the caller of [Machine.AdvanceState] to have no link to ID before Until.
+type Expulsion struct {
+	ID    protocol.MemberID
+	Until time.Duration
+}
+
+// floodMeter expels the senders that have used up their allowance. That accuses nobody.
+type floodMeter struct {
+	*environment
+	proofs *proofTable
+	// retainedQuota is replaced with each member set.
+	retainedQuota *admission.Quota
+	senders       map[protocol.MemberID]*floodState
+}
+
+type floodState struct {
+	// charges has a backlog of protocol.RetentionTime once the allowance is used up.
+	charges       admission.Pacer
+	expelledUntil time.Duration
+}
+
+func (meter *floodMeter) isExpelled(now time.Duration, id protocol.MemberID) bool {
+	state := meter.senders[id]
+	return state != nil && now < state.expelledUntil
+}
+
+// chargeRetained counts an entry of sender about a recent round that no certificate covers.
+func (meter *floodMeter) chargeRetained(sender protocol.MemberID) {
+	if !meter.retainedQuota.AdmitCost(meter.now, sender, 1) {
+		meter.chargeAllowance(sender)
+	}
+}
+
+// chargeAllowance counts one entry. Beyond the allowance, sender is expelled until that has grown back to cover the excess.
+func (meter *floodMeter) chargeAllowance(sender protocol.MemberID) {
+	if meter.senders[sender] == nil {
+		meter.senders[sender] = new(floodState)
+	}
+	state, latest := meter.senders[sender], meter.proofs.latest
+	_, limitSize := meter.config.Table.GetSizes()
+	senderQuota, _ := ComputeQuotas(limitSize, latest.GetMemberCount())
+	allowance := max(minFloodAllowance, senderQuota/floodAllowanceDivisor)
+	if latest.MemberSet.FindMember(sender) == nil {
+		allowance *= formerMemberFactor
+	}
+	state.charges.ChargeCost(meter.now, protocol.RetentionTime/time.Duration(allowance))
+	excess := state.charges.GetBacklog(meter.now) - protocol.RetentionTime
+	if excess <= 0 {
+		return
+	}
+	state.expelledUntil = meter.now + min(max(excess, admission.FloodPenalty), protocol.RetentionTime)
+	expulsions := meter.output.Expulsions
+	if last := len(expulsions) - 1; last >= 0 && expulsions[last].ID == sender {
+		expulsions = expulsions[:last]
+	}
+	meter.output.Expulsions = append(expulsions, Expulsion{sender, state.expelledUntil})
+}
