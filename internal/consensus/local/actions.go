@@ -37,6 +37,7 @@ type Actions struct {
 	Jobs  []verify.Job
 	Sends []Send
 	// Votes holds the votes that this member has signed, including those that were too late to be sent.
+	// A commit vote may be held until its header's time, so nobody sends one from here before its certificate exists.
 	Votes []*wire.Message
 	// Commits is in ascending order of batch, with a gap after a catch-up.
 	Commits []Commit

@@ -134,14 +134,15 @@ func (tracker *Tracker) startSample(verifier *protocol.Verifier, round uint64, c
 
 func getVote(message *wire.Message) *wire.Vote { return message.Body.(*wire.Vote) }
 
-// findVote returns the message with the vote of sender in the current sample, or nil.
+// findVote returns the message with the vote of sender in the current sample, or nil. It returns a commit vote only once that is certified.
 func (tracker *Tracker) findVote(sender protocol.MemberID, voteType protocol.StatementType) *wire.Message {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	if message := tracker.votes[voteKey{sender, voteType}]; message != nil && tracker.sample.containsVote(&getVote(message).Statement) {
-		return message
+	message := tracker.votes[voteKey{sender, voteType}]
+	if message == nil || !tracker.sample.containsVote(&getVote(message).Statement) || voteType == protocol.TypeCommit && getVote(message).Statement != tracker.sampledCommit {
+		return nil
 	}
-	return nil
+	return message
 }
 
 func (tracker *Tracker) sendToPeers(message *wire.Message, ids []protocol.MemberID) {

@@ -53,8 +53,10 @@ type Tracker struct {
 	// votes holds each sender's latest skip vote and sampled commit vote, and sums its latest sum. Both are unverified.
 	votes map[voteKey]*wire.Message
 	sums  map[protocol.MemberID]*wire.VoteSum
-	// certificate is the verified one of the highest round, or nil.
+	// certificate is the verified commit or skip certificate of the highest round, or nil.
 	certificate *protocol.SignedStatement
+	// sampledCommit is the statement of the latest commit certificate of a sampled round. A commit vote for another may still be held until its header's time.
+	sampledCommit protocol.Statement
 	// skipAge is the number of ticks since this member's latest skip vote, and commitAge since the latest commit certificate.
 	skipAge, commitAge int
 	// certificateAges holds the number of samples that have begun since each member's latest vote in a certificate, or since it joined.
@@ -114,8 +116,13 @@ func (tracker *Tracker) HandleActions(actions *consensus.Actions) {
 func (tracker *Tracker) recordCertificate(certificate *protocol.SignedStatement) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	if certificate.Type == protocol.TypeCommit {
-		tracker.commitAge = 0
+	switch certificate.Type {
+	case protocol.TypePrepare:
+		return
+	case protocol.TypeCommit:
+		if tracker.commitAge = 0; certificate.Round%computeStride(tracker.config.GetVerifier()) == 0 {
+			tracker.sampledCommit = certificate.Statement
+		}
 	}
 	if latest := tracker.certificate; latest == nil || latest.MemberSetHash != certificate.MemberSetHash || latest.Round <= certificate.Round {
 		tracker.certificate = certificate

@@ -161,3 +161,19 @@ func TestSkipCertificateCountsOnlyInAStall(t *testing.T) {
 	c.advanceTicks(1)
 	c.requireNonvoters(t)
 }
+
+func TestHeldCommitVoteIsNeverSent(t *testing.T) {
+	for name, certify := range map[string]func(*cluster){
+		"prepared":           func(c *cluster) { c.recordCertificate(protocol.TypePrepare, 20, c.ListQuorum()...) },
+		"next round skipped": func(c *cluster) { c.recordCertificate(protocol.TypeSkip, 21, c.ListQuorum()...) },
+	} {
+		c, sentCount := newCluster(t), 0
+		for _, tracker := range c.trackers {
+			tracker.config.SendMessage = func(*wire.Message, ...protocol.MemberID) { sentCount++ }
+		}
+		c.signHonestVotes(c.buildStatement(protocol.TypeCommit, 20))
+		certify(c)
+		c.advanceTicks(sampleTickCount)
+		require.Zero(t, sentCount, name)
+	}
+}
