@@ -64,7 +64,7 @@ The exit status is 1 if no node is current, or if FILE has a later member set.`,
 	return command
 }
 
-// maxStaleDuration is how long the command checkpoint waits for a current node.
+// maxStaleDuration is how long a command waits for a current node.
 const maxStaleDuration = 10 * time.Second
 
 // waitForCurrentNode follows the handovers up to the latest batch of a node that is current.

@@ -115,7 +115,7 @@ func (request *submission) findInReport(report *document.Membership) (isPending 
 // nodeErr, because a node also refuses a request that is already in effect, or that has removed its member.
 func (request *submission) waitForOutcome(command *cobra.Command, nodeClient *client.Client, nodeErr error) error {
 	ctx, trust, printedNotice := command.Context(), nodeClient.GetTrustStore(), ""
-	for {
+	for isNodeCurrent := false; ; {
 		if err := nodeClient.FollowHandovers(ctx); err != nil {
 			return errors.Join(nodeErr, classifyClientError(err))
 		}
@@ -124,6 +124,13 @@ func (request *submission) waitForOutcome(command *cobra.Command, nodeClient *cl
 			return nil
 		case err != nil:
 			return MarkRefusal(fmt.Errorf("the request has not taken effect: %w", err))
+		case errors.As(nodeErr, new(refusalError)) && !isNodeCurrent:
+			if err := waitForCurrentNode(ctx, nodeClient); err != nil {
+				// Neither error is wrapped, because exit status 1 would deny the outcome.
+				return fmt.Errorf("the outcome is unknown, because the node may lack a handover; ask another node: %s; it answered the request with: %s", err.Error(), nodeErr.Error())
+			}
+			isNodeCurrent = true
+			continue
 		case nodeErr != nil:
 			return nodeErr
 		}

@@ -1,13 +1,16 @@
 package node_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func TestJoinerWithoutFreeSpaceSignsNoReadiness(t *testing.T) {
@@ -30,4 +33,16 @@ func TestJoinerWithoutFreeSpaceSignsNoReadiness(t *testing.T) {
 	require.False(t, cluster.QueryReadiness(member, record))
 	linkDataDirectory(other.Members[0].Config.DataDirectory)
 	require.True(t, cluster.QueryReadiness(member, record))
+}
+
+func TestJoinerWithLockedArchiveDoesNotStart(t *testing.T) {
+	t.Parallel()
+	member, other := nodetest.CreateCluster(t, 4, nodetest.GetParameters()).Members[0], nodetest.CreateCluster(t, 4, nodetest.GetParameters()).Members[0]
+	member.Config.IsJoining, member.Config.KeyFile = true, other.Config.KeyFile
+	unlock, err := archive.LockDirectory(nil, filepath.Join(member.Config.DataDirectory, node.ArchiveDirectoryName))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
+	defer cancel()
+	require.ErrorIs(t, node.Run(ctx, member.Config, member.Environment), archive.ErrLocked)
+	require.NoError(t, unlock())
 }

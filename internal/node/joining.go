@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -29,8 +32,14 @@ func (n *node) loadOrAwaitIdentity(ctx context.Context) error {
 // awaitAdmission queries the members until a member set, current or named, holds this node's keys.
 // Meanwhile it answers their queries for its readiness.
 func (n *node) awaitAdmission(ctx context.Context) error {
+	// A node that would fail to start once its set is named must not sign its readiness.
+	directory := filepath.Join(n.config.DataDirectory, ArchiveDirectoryName)
+	unlockArchive, err := archive.LockDirectory(n.stateFiles, directory)
+	if err != nil {
+		return fmt.Errorf("%s: %w", directory, err)
+	}
+	defer func() { _ = unlockArchive() }()
 	if n.signerClient == nil {
-		// A node that would fail to start once its set is named must not sign its readiness.
 		if _, err := n.openVoteLogs(); err != nil {
 			return err
 		}

@@ -148,10 +148,8 @@ func (a *Archive) loadDirectory(directory string) error {
 				return err
 			}
 		}
-		unlock, err := a.options.Monitor.LockFile(filepath.Join(directory, "lock"))
-		if errors.Is(err, statefile.ErrLocked) {
-			return ErrLocked
-		} else if err != nil {
+		unlock, err := LockDirectory(a.options.Monitor, directory)
+		if err != nil {
 			return err
 		}
 		a.unlock = unlock
@@ -200,4 +198,15 @@ func (a *Archive) Close() error {
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
 	return errors.Join(err, a.files.closeFiles(), a.unlock())
+}
+
+// LockDirectory creates the directory of an archive if it is missing, and excludes every other writer until unlock is called.
+func LockDirectory(monitor *statefile.Monitor, directory string) (unlock func() error, err error) {
+	if err := atomicfile.MakeDirectory(directory, 0o750); err != nil {
+		return nil, err
+	}
+	if unlock, err = monitor.LockFile(filepath.Join(directory, "lock")); errors.Is(err, statefile.ErrLocked) {
+		err = ErrLocked
+	}
+	return unlock, err
 }
