@@ -99,8 +99,10 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
         long firstBatch = Long.parseLong(status.get("first_batch")), appliedBatch = Long.parseLong(status.get("applied_batch"));
         var ledger = loadLedger();
         var keys = List.copyOf(payments.keySet());
+        long firstSavedBatch = 0;
         if (ledger.putIfAbsent("next_batch", firstBatch) == null) {
             ledger.put("first_batch", firstBatch);
+            firstSavedBatch = appliedBatch; // The gateway may prune an earlier position before the next run.
         }
         int settledCount = ledger.getOrDefault("settled_count", 0L).intValue();
         long checksum = computeChecksum(settledCount);
@@ -122,7 +124,7 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
                         ledger.put("first_attempt_batch", ledger.get("next_batch"));
                     }
                     isSettled = settledCount == keys.size() && ledger.get("next_batch") > appliedBatch;
-                    if (isSettled || System.nanoTime() - saveTime >= 0) {
+                    if (isSettled || ledger.get("next_batch") > firstSavedBatch && System.nanoTime() - saveTime >= 0) {
                         ledger.putAll(Map.of("settled_count", (long) settledCount, "settled_crc32", computeChecksum(settledCount)));
                         saveLedger(ledger);
                         saveTime = System.nanoTime() + SAVE_INTERVAL_NANOS;
@@ -200,7 +202,8 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
             connection.setDoOutput(true);
             connection.getOutputStream().write(body.getBytes(UTF_8));
         }
-        if (connection.getResponseCode() / 100 == 4) {
+        boolean isStartPruned = connection.getResponseCode() == 410 && path.startsWith("/v1/stream") && !loadLedger().containsKey("next_batch");
+        if (connection.getResponseCode() / 100 == 4 && !isStartPruned) {
             var problem = connection.getErrorStream();
             exitWithError("HTTP status=" + connection.getResponseCode() + ": " + (problem == null ? "" : new String(problem.readAllBytes(), UTF_8)));
         }

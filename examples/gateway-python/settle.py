@@ -99,8 +99,10 @@ def settle_payments(gateway, payments, ledger_path):
     status, ledger, keys = gateway.fetch_json("/v1/status"), load_ledger(ledger_path), list(payments)
     if status["state"] == "catching-up":
         raise ConnectionError("gateway is catching up")
+    first_saved_batch = 0
     if "next_batch" not in ledger:
         ledger["first_batch"] = ledger["next_batch"] = status["first_batch"]
+        first_saved_batch = status["applied_batch"]  # The gateway may prune an earlier position before the next run.
     checksum = compute_checksum(payments, ledger.setdefault("settled_count", 0))
     if len(keys) < ledger["settled_count"] or ledger.get("settled_crc32", checksum) != checksum:
         sys.exit(f"the payments file does not start with the ledger's settled_count={ledger['settled_count']} payments, expected a file that only grows")
@@ -118,7 +120,7 @@ def settle_payments(gateway, payments, ledger_path):
                 ledger["next_batch"] = line["batch"] + 1
                 if ledger["settled_count"] > 0:  # Payments become final in their order, so the ledger has seen each one since the first.
                     ledger["first_attempt_batch"] = ledger["next_batch"]
-                if (is_settled := is_complete()) or time.monotonic() >= save_time:
+                if (is_settled := is_complete()) or line["batch"] >= first_saved_batch and time.monotonic() >= save_time:
                     save_ledger(ledger_path, ledger | {"settled_crc32": compute_checksum(payments, ledger["settled_count"])})
                     save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
             elif line["type"] == "entry":
@@ -147,7 +149,9 @@ def main():
             return settle_payments(gateway, payments, ledger_path)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             if isinstance(error, urllib.error.HTTPError) and error.code < 500:
-                sys.exit(f"{error}: {error.read().decode()}")
+                is_start_pruned = error.code == 410 and "/v1/stream" in error.url and "next_batch" not in load_ledger(ledger_path)
+                if not is_start_pruned:
+                    sys.exit(f"{error}: {error.read().decode()}")
             print(f"retrying after: {error!r}", file=sys.stderr)
             time.sleep(1)
 
