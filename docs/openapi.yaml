@@ -535,6 +535,7 @@ components:
       additionalProperties: false
       properties:
         standing_out: {type: boolean}
+        gateway_absent: {type: boolean, description: "In an answer only, and only while the member stands out because its gateway is silent."}
     Hex: {type: string, pattern: "^([0-9a-fA-F]{2})+$"}
     Hash: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
     NullableHash: {type: string, nullable: true, pattern: "^[0-9a-fA-F]{64}$"}

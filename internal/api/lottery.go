@@ -11,6 +11,8 @@ const maxLotteryBodySize = 1 << 10
 // Lottery holds whether the node's member stands out of the election of leaders. It is called concurrently.
 type Lottery interface {
 	IsStandingOut() bool
+	// IsGatewayAbsent reports whether the member stands out, whatever its setting, because its gateway is silent.
+	IsGatewayAbsent() bool
 	// SetStandingOut returns nil once the setting is durable.
 	SetStandingOut(isStandingOut bool) error
 }
@@ -18,7 +20,7 @@ type Lottery interface {
 // AddLotteryRoute serves lottery. It must be called before Serve.
 func (server *Server) AddLotteryRoute(lottery Lottery) {
 	handleGet := func(response http.ResponseWriter, _ *http.Request) error {
-		server.writeJSON(response, encodeLine(&document.Lottery{IsStandingOut: lottery.IsStandingOut()}))
+		server.writeJSON(response, encodeLine(&document.Lottery{IsStandingOut: lottery.IsStandingOut(), IsGatewayAbsent: lottery.IsGatewayAbsent()}))
 		return nil
 	}
 	server.addRoutes("/v1/lottery", routes{http.MethodGet: handleGet, http.MethodPut: func(response http.ResponseWriter, request *http.Request) error {

@@ -60,6 +60,14 @@ func TestEntriesOfDevnetGatewaysSurviveKillAndAreProved(t *testing.T) {
 	require.Positive(t, killed.GatewayProcessID)
 	require.NoError(t, syscall.Kill(killed.GatewayProcessID, syscall.SIGKILL))
 	cluster.waitForOutput("the gateway of member-003 exited")
+	_, trust, err := config.LoadTrustStore(manifest.GenesisFile)
+	require.NoError(t, err)
+	killedNode, err := client.New(trust, killed.APIURL)
+	require.NoError(t, err)
+	require.NoError(t, devnet.PollUntil(ctx, func() bool {
+		lottery, err := killedNode.ExchangeLottery(ctx, nil)
+		return err == nil && *lottery == document.Lottery{IsStandingOut: true, IsGatewayAbsent: true}
+	}), "the node must report that its silent gateway keeps it out of the lottery")
 	restarted, err := devnet.StartProcess(killed.GatewayCommand, nil, filepath.Join(t.TempDir(), "gateway.log"))
 	require.NoError(t, err)
 	defer restarted.Terminate(clusterTimeout)

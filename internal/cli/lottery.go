@@ -44,7 +44,9 @@ from the third batch after the latest. Without an argument, show it. Only the fi
 		if setting, err = nodeClient.ExchangeLottery(command.Context(), setting); err != nil {
 			return classifyClientError(err)
 		}
-		if setting.IsStandingOut {
+		if setting.IsGatewayAbsent {
+			return output.PrintResult(setting, "the member stands out of the lottery while its gateway is silent")
+		} else if setting.IsStandingOut {
 			return output.PrintResult(setting, "the member stands out of the lottery")
 		}
 		return output.PrintResult(setting, "the member takes part in the lottery")

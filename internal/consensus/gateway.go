@@ -16,3 +16,6 @@ func (e *Engine) AdmitGatewayStatement(statement protocol.GatewayStatement) (sig
 	}
 	return request, err
 }
+
+// IsGatewayAbsent reports whether this member stands out of the lottery because other gateways certify batches without its own.
+func (e *Engine) IsGatewayAbsent() bool { return e.payload.Seals.IsGatewayAbsent() }

@@ -152,6 +152,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	loop.links.PerformSends(actions.Sends)
 	if len(actions.Commits) > 0 {
 		loop.CommittedAt.Store(int64(now.Monotonic))
+		loop.IsGatewayAbsent.Store(loop.Engine.IsGatewayAbsent())
 		loop.links.Admission.ResizeBudgets(core.GetPeriod(loop.trust), loop.trust.GetLatestVerifier().GetMemberCount())
 	}
 	if len(actions.Commits)+len(actions.Certificates) > 0 {

@@ -63,9 +63,9 @@ func (s *Seals) FindCitedAvailability(anchor *protocol.Anchor) *protocol.Availab
 	return s.FindAvailability(anchor.Batch-uint64(s.member.GetParameters().SealLag), anchor.Seal.Digest)
 }
 
-// isGatewayAbsent reports whether other gateways certify recent batches without this member's.
+// IsGatewayAbsent reports whether other gateways certify recent batches without this member's.
 // It is false while none do, so that an outage of all gateways leaves the announcement of tickets unchanged.
-func (s *Seals) isGatewayAbsent() bool {
+func (s *Seals) IsGatewayAbsent() bool {
 	for key := range s.available {
 		if s.GatewayBatch == 0 || key.batch > s.GatewayBatch+maxGatewayLag {
 			return true

@@ -204,7 +204,7 @@ func (t *Tickets) HandleProof(result signer.UnloggedResult) {
 		current.cache[claim] = verify.TrustOwnTicket(m.Verifier, claim)
 	}
 	if current.own, current.isDrawn = t.verifyClaim(current, claim), true; current.own != nil && !m.IsConvicted(m.Self.ID) {
-		if t.verifiedKeySet = result.MemberSetHash; !t.IsStandingOut && !t.seals.isGatewayAbsent() {
+		if t.verifiedKeySet = result.MemberSetHash; !t.IsStandingOut && !t.seals.IsGatewayAbsent() {
 			current.addTicket(current.own)
 		}
 	}

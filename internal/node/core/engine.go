@@ -15,6 +15,8 @@ type EngineHandle struct {
 	Inbox *Inbox
 	// CommittedAt is the monotonic time of the engine's latest commit, which precedes its delivery by a sync. It is 0 before the first.
 	CommittedAt atomic.Int64
+	// IsGatewayAbsent is the result of that method of Engine at its latest commit.
+	IsGatewayAbsent atomic.Bool
 	// Engine and reportedFork belong to the voting loop, once that has started.
 	Engine       *consensus.Engine
 	reportedFork *consensus.Fork

@@ -92,12 +92,17 @@ func (setting *Setting) applySetting(isStandingOut bool) {
 	}
 }
 
-func (setting *Setting) IsStandingOut() bool { return setting.isStandingOut.Load() }
+// IsStandingOut reports whether the member announces no ticket, by its setting or for its gateway's silence.
+func (setting *Setting) IsStandingOut() bool {
+	return setting.isStandingOut.Load() || setting.IsGatewayAbsent()
+}
+
+func (setting *Setting) IsGatewayAbsent() bool { return setting.engine.IsGatewayAbsent.Load() }
 
 func (setting *Setting) GetState() State {
 	setting.mutex.Lock()
 	defer setting.mutex.Unlock()
-	return State{setting.version, setting.IsStandingOut()}
+	return State{setting.version, setting.isStandingOut.Load()}
 }
 
 func (setting *Setting) SetStandingOut(isStandingOut bool) error {
@@ -111,7 +116,7 @@ func (setting *Setting) SetStandingOut(isStandingOut bool) error {
 func (setting *Setting) AdoptState(state State) error {
 	setting.mutex.Lock()
 	defer setting.mutex.Unlock()
-	isLater := state.version > setting.version || state.version == setting.version && state.isStandingOut && !setting.IsStandingOut()
+	isLater := state.version > setting.version || state.version == setting.version && state.isStandingOut && !setting.isStandingOut.Load()
 	if !isLater || state.version > math.MaxInt64/2 {
 		return nil
 	}

@@ -4,6 +4,8 @@ package document
 type Lottery struct {
 	// IsStandingOut is set while the member announces no ticket.
 	IsStandingOut bool `json:"standing_out"`
+	// IsGatewayAbsent is set while the member stands out because its gateway is silent. A request cannot change it.
+	IsGatewayAbsent bool `json:"gateway_absent,omitempty"`
 }
 
 // ParseLottery decodes data.
