@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The gateway refuses entries.}
 
+      # Each restart resets the two rules above.
+      - alert: LaketonGatewayRestarting
+        expr: changes(process_start_time_seconds{job="laketon-gateway"}[10m]) >= 3
+        labels: {severity: critical}
+        annotations: {summary: The gateway has restarted at least 3 times in 10 minutes.}
+
       - alert: LaketonGatewaySuperseded
         expr: laketon_gateway_superseded == 1
         labels: {severity: critical}
@@ -37,6 +43,13 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: No entry can become final.}
+
+      # Entries become final in order, so one that was acknowledged a minute ago is still pending.
+      - alert: LaketonGatewayEntriesDelayed
+        expr: laketon_gateway_final_entries < laketon_gateway_final_entries offset 1m + laketon_gateway_pending_entries offset 1m and laketon_gateway_pending_entries > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: Acknowledged entries take over a minute to become final.}
 
       - alert: LaketonGatewayQueueFilling
         expr: laketon_gateway_pending_bytes > 128 * 2^20

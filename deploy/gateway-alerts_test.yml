@@ -95,3 +95,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: laketon-gateway, instance: bad}
             exp_annotations: {summary: The firm leaves and has entries that are not final.}
+
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="laketon-gateway",instance="bad"}', values: 1 2 3 4x5}
+      - {series: 'process_start_time_seconds{job="laketon-gateway",instance="good"}', values: 1 2 3x6}
+    alert_rule_test:
+      - alertname: LaketonGatewayRestarting
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: laketon-gateway, instance: bad}
+            exp_annotations: {summary: The gateway has restarted at least 3 times in 10 minutes.}
+
+  # Both deliver 12 entries a minute.
+  - interval: 5s
+    input_series:
+      - {series: 'laketon_gateway_final_entries{job="laketon-gateway",instance="bad"}', values: 0+1x30}
+      - {series: 'laketon_gateway_final_entries{job="laketon-gateway",instance="good"}', values: 0+1x30}
+      - {series: 'laketon_gateway_pending_entries{job="laketon-gateway",instance="bad"}', values: 13x30}
+      - {series: 'laketon_gateway_pending_entries{job="laketon-gateway",instance="good"}', values: 12x30}
+    alert_rule_test:
+      - alertname: LaketonGatewayEntriesDelayed
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: laketon-gateway, instance: bad}
+            exp_annotations: {summary: Acknowledged entries take over a minute to become final.}

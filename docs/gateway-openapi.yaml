@@ -147,7 +147,7 @@ components:
       required: [entries]
       properties:
         entries: {type: array, minItems: 1, maxItems: 4096, items: {$ref: "#/components/schemas/PostedEntry"}}
-        first_attempt_batch: {type: integer, format: int64, minimum: 0, description: The applied_batch from before any of the entries was first posted.}
+        first_attempt_batch: {type: integer, format: int64, minimum: 0, description: "A batch before which none of the entries can be final, such as applied_batch + 1 of a ready gateway before they were first posted."}
 
     EntryState:
       type: object
@@ -214,6 +214,7 @@ components:
       required: [state, member, applied_batch, first_batch, key_floor_batch, pending_count, peer_count]
       properties:
         state: {type: string, enum: [catching-up, ready, superseded, leaving, left]}
+        reason: {type: string, description: Why the state is catching-up. It is text for an operator.}
         member: {$ref: "#/components/schemas/Number"}
         applied_batch: {$ref: "#/components/schemas/Number"}
         first_batch: {$ref: "#/components/schemas/Number"}

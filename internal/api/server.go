@@ -279,7 +279,7 @@ func (server *Server) ServeListeners(ctx context.Context, listeners Listeners) e
 func (server *Server) serveScope(ctx context.Context, listener net.Listener, scope routeScope, limits Limits) error {
 	defer func() { _ = listener.Close() }()
 	ctx = context.WithValue(ctx, routeScopeKey{}, scope)
-	acceptQueue, inputQueue, errorLog := server.newWorkQueue(), server.newWorkQueue(), newConnectionLog(server.config.Logger)
+	acceptQueue, inputQueue, errorLog := server.newWorkQueue(), server.newWorkQueue(), NewConnectionLog(server.config.Logger)
 	inputQueue.yieldsToBroadcasts = true
 	handshakeQueue := server.newFairQueue()
 	budgeted, err := budget.NewListener(ctx, listener, budget.Config{

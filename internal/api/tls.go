@@ -39,7 +39,8 @@ func (server *Server) checkTokenTransport(request *http.Request) error {
 // violate HTTP/2, so only a panic or a failure to accept is a warning.
 type connectionLog struct{ logger *slog.Logger }
 
-func newConnectionLog(logger *slog.Logger) *log.Logger { return log.New(connectionLog{logger}, "", 0) }
+// NewConnectionLog returns the ErrorLog of an [http.Server].
+func NewConnectionLog(logger *slog.Logger) *log.Logger { return log.New(connectionLog{logger}, "", 0) }
 
 func (writer connectionLog) Write(line []byte) (int, error) {
 	text, level := strings.TrimSpace(string(line)), slog.LevelDebug

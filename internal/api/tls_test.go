@@ -42,7 +42,7 @@ func TestRefuseTokenInClearTextFromBeyondLoopback(t *testing.T) {
 
 func TestFailedHandshakeIsNoWarning(t *testing.T) {
 	var output strings.Builder
-	connectionLog := newConnectionLog(slog.New(slog.NewTextHandler(&output, nil)))
+	connectionLog := NewConnectionLog(slog.New(slog.NewTextHandler(&output, nil)))
 	connectionLog.Print("http: TLS handshake error from 192.0.2.1:5: EOF")
 	connectionLog.Print("http2: server connection error from 192.0.2.1:5: connection error: PROTOCOL_ERROR")
 	assert.Empty(t, output.String())

@@ -101,7 +101,7 @@ type configFile struct {
 	BootstrapAddresses   []string `toml:"bootstrap_addresses" comment:"The HOST:PORT of some current members. A node with an empty data_dir needs them only if\nno member listens at its address in the genesis any more."`
 	IsJoining            bool     `toml:"join" comment:"Wait until a later member set admits this firm, instead of requiring its keys in the genesis."`
 	APIListenAddress     string   `toml:"api_listen_address" comment:"Where the node serves its HTTP API and metrics. 127.0.0.1 admits this machine alone."`
-	APICertificateFile   string   `toml:"api_tls_certificate_file" comment:"The API's PEM certificate chain. With it the API serves only HTTPS. It is read at the start."`
+	APICertificateFile   string   `toml:"api_tls_certificate_file" comment:"The API's PEM certificate chain. With it the API serves only HTTPS. It is read again within a minute."`
 	APIKeyFile           string   `toml:"api_tls_key_file" comment:"That certificate's PEM private key. Other users may have no access to it."`
 	AllowsCleartextToken bool     `toml:"api_allow_cleartext_token" comment:"Accept the bearer token without TLS from other machines. Anyone who can read that traffic can then\nseal this member's batches: set it only behind a TLS proxy on a private link."`
 	LogLevel             string   `toml:"log_level" comment:"One of debug, info, warn and error. The log goes to standard error."`

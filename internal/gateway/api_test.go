@@ -18,9 +18,11 @@ func TestAPIRefusesInvalidRequestsAndQueuesNothing(t *testing.T) {
 		f.config.Testing.MaxPendingSize = 1000
 		c.startAndWait(c.firms...)
 		for body, expected := range map[string]document.ProblemType{
-			``:                                document.ProblemInvalidParameter,
-			`{"entries": []}`:                 document.ProblemInvalidParameter,
-			`{"entries": [` + valid + `]} {}`: document.ProblemInvalidParameter,
+			``:                document.ProblemInvalidParameter,
+			`{"entries": []}`: document.ProblemInvalidParameter,
+			`{"entries": [` + valid + `], "first_attempt_batch": 100}`:                         document.ProblemCatchingUp,
+			`{"entries": [` + valid + `], "first_attempt_batch": 9999}`:                        document.ProblemInvalidParameter,
+			`{"entries": [` + valid + `]} {}`:                                                  document.ProblemInvalidParameter,
 			`{"entries": [` + valid + `], "first_attempt": 1}`:                                 document.ProblemInvalidParameter,
 			`{"entries": [` + valid + `], "entries": [` + valid + `]}`:                         document.ProblemInvalidParameter,
 			`{"entries": [{"key": "a", "data": "00", "data": "01"}]}`:                          document.ProblemInvalidParameter,

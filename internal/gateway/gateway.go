@@ -106,9 +106,10 @@ type gateway struct {
 // Run returns nil once ctx ends, or the error that needs an operator. It outlasts failures of the node, the peers and the disk.
 func Run(ctx context.Context, config Config) (err error) {
 	lifetime, stop := context.WithCancel(ctx)
+	signing := &core.SigningMonitor{Node: config.Node}
 	gateway := &gateway{config: config, Services: &core.Services{
 		UploadBytesPerSecond: cmp.Or(float64(config.MaxUploadMbit)*1e6/8, math.Inf(1)),
-		Chain:                &chain.Chain{Node: config.Node}, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
+		Chain:                &chain.Chain{Node: signing}, Signing: signing, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
 	}}
 	gateway.Metrics.Registry.MustRegister(config.FurtherMetrics...)
 	var serveErr error

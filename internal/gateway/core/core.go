@@ -26,6 +26,7 @@ import (
 
 const (
 	// MaxLagBatchCount is the number of batches by which the stream may trail the node while the gateway takes entries.
+	// The node may be silent, or fail to sign, for as many periods.
 	MaxLagBatchCount = 40
 
 	minRetryDelay   = 50 * time.Millisecond
@@ -45,7 +46,9 @@ type Services struct {
 	// UploadBytesPerSecond is the gateway's share of the uplink. It may be infinite.
 	UploadBytesPerSecond float64
 
-	Chain   *chain.Chain
+	Chain *chain.Chain
+	// Signing is the Node of Chain.
+	Signing *SigningMonitor
 	Peers   *peer.Network
 	Queue   *queue.Queue
 	Batches *store.Batches
@@ -81,11 +84,9 @@ func (services *Services) GetState() string {
 		return document.GatewayLeft
 	case services.IsSuperseded.Load():
 		return document.GatewaySuperseded
-	case !services.HasPassedFence() || services.AwaitsPredecessor.Load():
-		return document.GatewayCatchingUp
-	case lastRunBatch != nil:
+	case lastRunBatch != nil && services.HasPassedFence() && !services.AwaitsPredecessor.Load():
 		return document.GatewayLeaving
-	case services.Batches.GetAppliedBatch()+MaxLagBatchCount < services.Chain.GetLatestNumber():
+	case services.CheckProgress() != nil:
 		return document.GatewayCatchingUp
 	}
 	return document.GatewayReady

@@ -68,6 +68,7 @@ func (services *Services) RegisterGauges() {
 	}
 	addGauge("certified_batch", "Latest batch that the node has reported.", services.Chain.GetLatestNumber)
 	addGauge("applied_batch", "Last batch in the stream.", services.Batches.GetAppliedBatch)
+	addGauge("final_entries", "Entries of this firm in the stream since its admission.", func() uint64 { return services.Queue.GetSnapshot().Cursor })
 	addGauge("pending_entries", "Acknowledged entries that are not final.", func() uint64 { return uint64(len(services.Queue.GetSnapshot().Pending)) })
 	addGauge("pending_bytes", "Encoded size of the pending entries.", func() uint64 { return uint64(services.Queue.GetSnapshot().PendingSize) })
 	addGauge("batch_limit_bytes", "Size up to which batches are expected to be sealed in time.", func() uint64 {

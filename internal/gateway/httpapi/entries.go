@@ -5,49 +5,43 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
+	"fmt"
 	"net/http"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/queue"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// syncTimeout bounds the wait for a disk that has stalled.
-const syncTimeout = 10 * time.Second
+const (
+	// syncTimeout bounds the wait for a disk that has stalled.
+	syncTimeout = 10 * time.Second
+	// maxClientLead is the number of batches by which a client may know a later stream than this gateway's node.
+	maxClientLead = 1200
+)
 
 func (server *Server) postEntries(response http.ResponseWriter, request *http.Request) error {
-	bodySize := request.ContentLength
-	if bodySize > document.MaxEntriesRequestSize {
+	if request.ContentLength > document.MaxEntriesRequestSize {
 		return errBodyTooLarge
-	} else if bodySize < 0 {
-		bodySize = document.MaxEntriesRequestSize
-	}
-	body := http.MaxBytesReader(response, request.Body, bodySize)
-	// A client that is still sending would see a reset connection instead of a refusal.
-	defer func() { _, _ = io.Copy(io.Discard, body) }()
-	if _, err := api.ParseQuery(request); err != nil {
+	} else if _, err := api.ParseQuery(request); err != nil {
 		return err
-	} else if err := server.checkQueueDecided(); err != nil {
+	} else if err := server.checkStarted(); err != nil {
 		return err
-	} else if server.GetState() == document.GatewayCatchingUp {
-		return api.NewProblem(document.ProblemCatchingUp, "gateway has applied_batch=%d, expected at most %d before the node's batch=%d",
-			server.Batches.GetAppliedBatch(), core.MaxLagBatchCount, server.Chain.GetLatestNumber())
-	} else if !server.bodyMemory.TryAcquire(bodySize) {
-		return api.NewProblem(document.ProblemOverloaded, "concurrent request bodies exceed %d bytes", maxBodyMemory)
+	} else if err := cmp.Or(server.checkCaughtUp(), server.checkQueueDecided()); err != nil {
+		return err
 	}
-	defer server.bodyMemory.Release(bodySize)
+	body := newMeteredBody(http.MaxBytesReader(response, request.Body, document.MaxEntriesRequestSize), server.bodyMemory)
+	defer body.releaseMemory()
 	posted, entries, err := parseEntries(body)
-	if err != nil {
+	if err := cmp.Or(err, server.checkFirstAttempt(posted.FirstAttemptBatch)); err != nil {
 		return err
 	}
 	queuedStatus := server.getQueuedStatus()
-	positions, err := server.queueEntries(request.Context(), entries, posted.FirstAttemptBatch)
+	positions, err := server.queueEntries(request.Context(), body, entries, posted.FirstAttemptBatch)
 	if err != nil {
 		return err
 	}
@@ -60,18 +54,31 @@ func (server *Server) postEntries(response http.ResponseWriter, request *http.Re
 
 var errBodyTooLarge = api.NewProblem(document.ProblemRequestTooLarge, "the body exceeds the limit of %d bytes", document.MaxEntriesRequestSize)
 
+// checkFirstAttempt refuses a batch in the future, under which every retry would pass for a new key.
+func (server *Server) checkFirstAttempt(batch *uint64) error {
+	maxBatch := max(server.Batches.GetAppliedBatch(), server.Chain.GetLatestNumber()) + 1
+	if batch == nil || *batch <= maxBatch {
+		return nil
+	}
+	problemType := document.ProblemCatchingUp
+	if *batch > maxBatch+maxClientLead {
+		problemType = document.ProblemInvalidParameter
+	}
+	return api.NewProblem(problemType, "first_attempt_batch=%d, expected at most %d, the next batch", *batch, maxBatch)
+}
+
 // parseEntries decodes and validates body, and gives each entry a random salt. Its error is a problem.
-func parseEntries(body io.Reader) (posted document.EntriesRequest, entries []entry.Entry, err error) {
-	// Unlike encoding/json, this refuses a repeated name, which would silently drop entries.
-	switch err := json.UnmarshalRead(body, &posted, json.RejectUnknownMembers(true)); {
+func parseEntries(body *meteredBody) (posted document.EntriesRequest, entries []entry.Entry, err error) {
+	err = body.decodeRequest(&posted)
+	switch problem, isProblem := errors.AsType[*document.Problem](err); {
+	case isProblem:
+		return posted, nil, problem
 	case errors.As(err, new(*http.MaxBytesError)):
 		return posted, nil, errBodyTooLarge
 	case err != nil:
 		return posted, nil, api.NewProblem(document.ProblemInvalidParameter, `request body: %.400v; expected {"entries": [{"key": TEXT, "data": HEX}]}`, err)
 	case len(posted.Entries) == 0:
 		return posted, nil, api.NewProblem(document.ProblemInvalidParameter, "entries is empty or missing, expected 1 to %d elements", document.MaxEntryCount)
-	case len(posted.Entries) > document.MaxEntryCount:
-		return posted, nil, api.NewProblem(document.ProblemRequestTooLarge, "entries has %d elements, expected at most %d", len(posted.Entries), document.MaxEntryCount)
 	}
 	salts := make([]byte, entry.SaltSize*len(posted.Entries))
 	_, _ = rand.Read(salts) // It never fails.
@@ -88,11 +95,28 @@ func parseEntries(body io.Reader) (posted document.EntriesRequest, entries []ent
 	return posted, entries, nil
 }
 
-func (server *Server) queueEntries(ctx context.Context, entries []entry.Entry, firstAttemptBatch *uint64) ([]queue.Position, error) {
+// addEntries is [queue.Queue.AddEntries]. The queue keeps entries after ctx has ended, so they keep the memory of body.
+func (server *Server) addEntries(ctx context.Context, body *meteredBody, entries []entry.Entry, firstAttemptBatch *uint64) ([]queue.Position, error) {
+	var positions []queue.Position
+	var err error
+	done := make(chan struct{})
+	body.retainMemory()
+	go func() {
+		defer body.releaseMemory()
+		defer close(done)
+		positions, err = server.Queue.AddEntries(server.Lifetime, entries, firstAttemptBatch)
+	}()
+	if !channels.WaitForSignal(ctx, done) {
+		return nil, fmt.Errorf("%w: %w", queue.ErrNotSynced, ctx.Err())
+	}
+	return positions, err
+}
+
+func (server *Server) queueEntries(ctx context.Context, body *meteredBody, entries []entry.Entry, firstAttemptBatch *uint64) ([]queue.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	startTime := time.Now()
-	positions, err := server.Queue.AddEntries(ctx, entries, firstAttemptBatch)
+	positions, err := server.addEntries(ctx, body, entries, firstAttemptBatch)
 	if errors.Is(err, queue.ErrNotSynced) && !errors.Is(err, context.Canceled) {
 		server.ReportFailure(core.OperationDisk, err)
 		return nil, api.NewProblem(document.ProblemOverloaded, "%v; repeat the request", err)

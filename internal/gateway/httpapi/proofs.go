@@ -62,6 +62,10 @@ func (server *Server) buildInclusion(ctx context.Context, number, index uint64) 
 	}
 	proof.Descriptor = *outcome.Descriptor
 	proof.Links = slices.DeleteFunc(proof.Links, func(link entry.Link) bool { return link.Batch+stateLag > outcome.Batch })
+	if err := server.proofLoads.Acquire(server.Lifetime, 1); err != nil { // ctx limits only the wait for batches, and may have ended.
+		return nil, err
+	}
+	defer server.proofLoads.Release(1)
 	batch, batchErr := server.Batches.ReadBatch(number)
 	previous, previousErr := server.ReadState(number - 1)
 	if err := cmp.Or(batchErr, previousErr); err != nil {

@@ -4,7 +4,7 @@ package httpapi
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -18,6 +18,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/httpserve"
 	"laketon.example/laketon/internal/gateway/queue"
@@ -29,11 +31,16 @@ const (
 	// ioTimeout bounds the reading of a request, and each write of a response.
 	ioTimeout   = 30 * time.Second
 	idleTimeout = 2 * time.Minute
-	// maxBodyMemory bounds the total size of the bodies of concurrent requests, in bytes.
-	maxBodyMemory = 256 << 20
-	// maxReadCount bounds the concurrent streams, and separately the proof requests. Each can hold a batch in memory.
-	maxReadCount  = 256
-	maxHeaderSize = 16 << 10
+	// maxConnectionCount applies unless it exceeds a quarter of the open file limit. The rest is for peers and storage.
+	maxConnectionCount = 2048
+	maxScrapeCount     = 8
+	// maxDrainedSize is the greatest part of a refused request's body that is read, in bytes.
+	maxDrainedSize = 16 * document.MaxEntriesRequestSize
+	// maxReadCount bounds the concurrent streams, and separately the proof requests. Each stream can hold a batch in memory.
+	maxReadCount = 256
+	// maxProofLoadCount bounds the proof requests that hold a batch and its tree, which they do only while they compute.
+	maxProofLoadCount = 4
+	maxHeaderSize     = 16 << 10
 )
 
 var problemTypes = map[error]document.ProblemType{
@@ -58,8 +65,9 @@ type handler func(http.ResponseWriter, *http.Request) error
 // Server is safe for concurrent use.
 type Server struct {
 	*core.Services
-	token                           string
-	bodyMemory, streams, proofReads *semaphore.Weighted
+	token                                       string
+	bodyMemory, streams, proofReads, proofLoads *semaphore.Weighted
+	scrapes                                     *fairshare.Semaphore
 	// startError is why the gateway has not started. Until it is nil, only the Metrics, Logger and Lifetime of Services are set.
 	startError atomic.Pointer[error]
 }
@@ -67,8 +75,8 @@ type Server struct {
 // NewServer returns a server that requires token, and answers catching-up until SetStartError receives nil.
 func NewServer(services *core.Services, token string) *Server {
 	server := &Server{
-		Services: services, token: token,
-		bodyMemory: semaphore.NewWeighted(maxBodyMemory), streams: semaphore.NewWeighted(maxReadCount), proofReads: semaphore.NewWeighted(maxReadCount),
+		Services: services, token: token, proofLoads: semaphore.NewWeighted(maxProofLoadCount), scrapes: fairshare.NewSemaphore(maxScrapeCount),
+		bodyMemory: semaphore.NewWeighted(maxRequestMemory), streams: semaphore.NewWeighted(maxReadCount), proofReads: semaphore.NewWeighted(maxReadCount),
 	}
 	server.SetStartError(errors.New("loading the data directory"))
 	return server
@@ -88,8 +96,26 @@ func (server *Server) checkReady() error {
 	if err := server.checkStarted(); err != nil {
 		return err
 	}
-	if state := server.GetState(); state != document.GatewayReady {
+	if err := server.checkCaughtUp(); err != nil {
+		return err
+	} else if state := server.GetState(); state != document.GatewayReady {
 		return api.NewProblem(stateProblems[state], "gateway has state=%s applied_batch=%d, expected %s", state, server.Batches.GetAppliedBatch(), document.GatewayReady)
+	}
+	return nil
+}
+
+// explainState returns the gateway's state, with the reason if that is catching-up.
+func (server *Server) explainState() (state, reason string) {
+	err := server.CheckProgress()
+	if state = server.GetState(); state == document.GatewayCatchingUp && err != nil {
+		reason = err.Error()
+	}
+	return state, reason
+}
+
+func (server *Server) checkCaughtUp() error {
+	if state, reason := server.explainState(); state == document.GatewayCatchingUp {
+		return api.NewProblem(document.ProblemCatchingUp, "%s", reason)
 	}
 	return nil
 }
@@ -113,20 +139,37 @@ func (server *Server) ServeRequests(ctx context.Context, listener net.Listener) 
 		"/v1/batches/{batch}/entries/{index}/proof": {http.MethodGet: server.getProof},
 		"/healthz": {http.MethodGet: func(http.ResponseWriter, *http.Request) error { return nil }},
 		"/readyz":  {http.MethodGet: func(http.ResponseWriter, *http.Request) error { return server.checkReady() }},
+		"/metrics": {http.MethodGet: server.serveMetrics, http.MethodHead: server.serveMetrics},
 		"/":        nil,
 	} {
 		routes.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 			if err := server.dispatchRequest(handlers, response, request); err != nil && request.Context().Err() == nil {
+				// A client that is still sending would see a reset connection instead of the refusal.
+				if request.ContentLength <= maxDrainedSize {
+					_, _ = io.CopyN(io.Discard, request.Body, maxDrainedSize)
+				}
 				server.writeError(response, err)
 			} else if err != nil {
 				panic(http.ErrAbortHandler) // A return would send 200 to a client that is still connected.
 			}
 		})
 	}
-	routes.Handle("GET /metrics", promhttp.HandlerFor(server.Metrics.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	return httpserve.ServeUntilCanceled(ctx, listener, &http.Server{
-		Handler: routes, ReadTimeout: ioTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(server.Logger.Handler(), slog.LevelWarn),
+		Handler: routes, ReadTimeout: ioTimeout, WriteTimeout: ioTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
+		ConnState: newConnectionLimiter(min(maxConnectionCount, descriptors.ReadLimit()/4)).updateState, ErrorLog: api.NewConnectionLog(server.Logger),
 	})
+}
+
+// serveMetrics aborts the answer if another address needs its share of the concurrent scrapes.
+func (server *Server) serveMetrics(response http.ResponseWriter, request *http.Request) error {
+	abortAnswer := func() { _ = http.NewResponseController(response).SetWriteDeadline(time.Now()) }
+	lease := server.scrapes.TryAcquireWithCallback(abortAnswer, fairshare.ParseCaller(request.RemoteAddr), 1)
+	if lease == nil {
+		return api.NewProblem(document.ProblemOverloaded, "this route has reached its limit of %d concurrent requests", maxScrapeCount)
+	}
+	defer lease.Release()
+	promhttp.HandlerFor(server.Metrics.Registry, promhttp.HandlerOpts{}).ServeHTTP(response, request)
+	return nil
 }
 
 func (server *Server) dispatchRequest(handlers map[string]handler, response http.ResponseWriter, request *http.Request) error {
@@ -182,9 +225,11 @@ func (server *Server) getStatus(response http.ResponseWriter, request *http.Requ
 	} else if err := server.checkStarted(); err != nil {
 		return err
 	}
+	// The state comes first, so that a gateway that has caught up never reports an applied batch from before that.
+	state, reason := server.explainState()
 	queued := server.Queue.GetSnapshot()
 	return writeJSON(response, &document.GatewayStatus{
-		State: server.GetState(), Member: server.Member, AppliedBatch: server.Batches.GetAppliedBatch(), FirstBatch: server.Batches.GetFirstBatch(),
+		State: state, Reason: reason, Member: server.Member, AppliedBatch: server.Batches.GetAppliedBatch(), FirstBatch: server.Batches.GetFirstBatch(),
 		KeyFloorBatch: queued.KeyFloorBatch, PendingCount: len(queued.Pending), PeerCount: server.Peers.CountPeers(),
 	})
 }

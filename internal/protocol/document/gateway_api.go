@@ -20,7 +20,7 @@ const (
 // EntriesRequest is the body of a gateway's POST /v1/entries.
 type EntriesRequest struct {
 	Entries []PostedEntry `json:"entries"`
-	// FirstAttemptBatch is the gateway's applied batch before any of Entries was first posted.
+	// FirstAttemptBatch is a batch before which none of Entries can be final: one from before they were first posted.
 	FirstAttemptBatch *uint64 `json:"first_attempt_batch,omitempty"`
 }
 
@@ -105,7 +105,9 @@ const (
 
 // GatewayStatus is a gateway's unsigned report about itself. Readers ignore unknown fields.
 type GatewayStatus struct {
-	State         string            `json:"state"`
+	State string `json:"state"`
+	// Reason explains the State GatewayCatchingUp to an operator.
+	Reason        string            `json:"reason,omitempty"`
 	Member        protocol.MemberID `json:"member"`
 	AppliedBatch  uint64            `json:"applied_batch"`
 	FirstBatch    uint64            `json:"first_batch"`

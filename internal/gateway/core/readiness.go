@@ -1,0 +1,78 @@
+package core
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// SigningMonitor is a [chain.Node] that records whether its node signs. It is safe for concurrent use.
+type SigningMonitor struct {
+	chain.Node
+
+	mutex     sync.Mutex
+	hasSigned bool
+	// lastErr is nil after a signature. Otherwise every attempt from firstFailedAt to lastFailedAt has failed.
+	lastErr                     error
+	firstFailedAt, lastFailedAt time.Time
+}
+
+// SignForGateway implements [chain.Node].
+func (monitor *SigningMonitor) SignForGateway(ctx context.Context, kind protocol.GatewayKind, batch uint64, digest protocol.Hash) ([]byte, error) {
+	signature, err := monitor.Node.SignForGateway(ctx, kind, batch, digest)
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	// A closed batch is a sign of slow leaders, under which entries must stay pending.
+	if problem, isProblem := errors.AsType[*document.Problem](err); !isProblem || problem.Type != document.ProblemSealTooLate {
+		if monitor.lastFailedAt = time.Now(); monitor.lastErr == nil {
+			monitor.firstFailedAt = monitor.lastFailedAt
+		}
+		monitor.lastErr, monitor.hasSigned = err, monitor.hasSigned || err == nil
+	}
+	return signature, err
+}
+
+// checkSignatures returns nil if the node has signed for this process, and has not failed to for maxDuration since.
+// A peer can cause single failures, but each honest leader's shard ends the series.
+func (monitor *SigningMonitor) checkSignatures(maxDuration time.Duration) error {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if duration := monitor.lastFailedAt.Sub(monitor.firstFailedAt); monitor.lastErr != nil && (duration >= maxDuration || !monitor.hasSigned) {
+		return fmt.Errorf("the node has signed nothing for %s: %w", duration.Round(time.Second), monitor.lastErr)
+	} else if !monitor.hasSigned {
+		return errors.New("the node has signed nothing since the gateway's start")
+	}
+	return nil
+}
+
+// CheckProgress returns nil if an entry that the gateway takes now can become final, and otherwise why it is catching up.
+// Void batches do not count, because they depend on other firms.
+func (services *Services) CheckProgress() error {
+	latest, appliedBatch := services.Chain.GetLatest(), services.Batches.GetAppliedBatch()
+	if latest == nil {
+		return errors.New("the node has reported no certificate")
+	}
+	maxDuration := MaxLagBatchCount * latest.Parameters.GetPeriod()
+	signingErr := services.Signing.checkSignatures(maxDuration)
+	switch age := time.Since(latest.ReceivedAt); {
+	case age > maxDuration:
+		return fmt.Errorf("the node has reported no certificate for %s after batch=%d, expected one within %s", age.Round(time.Second), latest.Number, maxDuration)
+	case services.Queue.HasMissingEntries():
+		return errors.New("the queue lacks acknowledged entries, which the stream has not shown so far")
+	case signingErr != nil:
+		return signingErr
+	case !services.HasPassedFence():
+		return fmt.Errorf("gateway has applied_batch=%d, expected a batch from after its start", appliedBatch)
+	case services.AwaitsPredecessor.Load():
+		return errors.New("an earlier gateway of this member may still take entries")
+	case appliedBatch+MaxLagBatchCount < latest.Number:
+		return fmt.Errorf("gateway has applied_batch=%d, expected at most %d before the node's batch=%d", appliedBatch, MaxLagBatchCount, latest.Number)
+	}
+	return nil
+}
