@@ -17,9 +17,11 @@ func TestBackupStoresContentOfLinkedKeyFile(t *testing.T) {
 	command := exec.CommandContext(t.Context(), "sh", "-ec", `touch config.toml genesis.json member.json api-token
 echo keys >target; ln -s target online-keys.json
 `+backup+`
-tar -xzOf laketon.tar.gz online-keys.json`)
+mkdir -p data/approved-changes data/observations; echo change >data/approved-changes/0.json; echo hour >data/observations/0
+`+backup+`
+tar -xzOf laketon.tar.gz online-keys.json data/approved-changes data/observations`)
 	command.Dir = t.TempDir()
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
-	require.Equal(t, "keys\n", string(output))
+	require.Equal(t, "keys\nchange\nhour\n", string(output))
 }

@@ -588,7 +588,7 @@ components:
               id: {$ref: "#/components/schemas/MemberID"}
               name: {type: string}
               linked: {type: boolean, description: 'The member has a link to this node, or is this node.'}
-              can_vote: {type: boolean, description: 'False if the member is unlinked, does not answer or reports that it cannot vote.'}
+              can_vote: {type: boolean, description: 'False if the member has no recent verified vote, is unlinked, does not answer or reports that it cannot vote.'}
               signed: {type: boolean, description: Its vote is in the node's latest certificate.}
               accused: {type: boolean, description: The node holds a proof against it.}
               convicted: {type: boolean, description: The latest header convicts it.}
