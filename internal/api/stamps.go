@@ -271,6 +271,9 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	if lease == nil {
 		return stamp.Request{}, server.stampAdmission.leaves.refusal
 	}
+	if timeout > server.getRequestTimeout() {
+		server.config.Stamps.ExtendDeadline(time.Now().Add(timeout))
+	}
 	addLeaves := server.config.Stamps.AddLeaves
 	if request.isRelayed {
 		addLeaves = server.config.Stamps.AddRelayedLeaves

@@ -124,7 +124,7 @@ func (s *store) checkLoadedTerm(staged *protocol.TrustStore) error {
 	return nil
 }
 
-// newStagingClient returns a client of the source that adds handovers to staged instead of the store.
+// newStagingClient returns another client of the source, which adds handovers to staged.
 func (s *source) newStagingClient(staged *protocol.TrustStore) (*client.Client, error) {
 	stagingClient, err := client.New(staged, s.nodeURL)
 	if err == nil {

@@ -137,6 +137,9 @@ func (s *store) computeStatus(state freshness.State) api.NodeStatus {
 	if latest := s.latest.Load(); latest != nil {
 		status.Batch, status.Round = latest.Header.Batch, latest.VoteRound+1
 	}
+	if state.IsStale && !s.hasCaughtUp.Load() {
+		status.IsCatchingUp, status.MayLackDeliveredBatch = true, true
+	}
 	switch {
 	case s.isForked.Load():
 		status.State, status.Reason, status.IsForked = document.StateHalted, reasonFork, true

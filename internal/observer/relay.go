@@ -59,7 +59,7 @@ func (r *relay) stampTree(ctx context.Context, tree *stamp.RelayTree, requests *
 			requestCount++
 			requests.Go(func() {
 				defer s.rootRequests.Release(1)
-				answer, err := s.relayRoot(ctx, tree.GetRoot())
+				answer, err := s.relayRoot(ctx, tree.GetRoot(), r.pool.GetDeadline())
 				s.reportError(ctx, err)
 				answers <- answer
 			})
@@ -94,8 +94,16 @@ func (r *relay) selectAnswer(tree *stamp.RelayTree, answers <-chan *document.Ver
 	return shortest
 }
 
-func (s *source) relayRoot(ctx context.Context, root protocol.Hash) (*document.VerifiedRoot, error) {
-	answer, err := s.client.RelayRoot(ctx, root)
+// relayRoot has the source wait until deadline, if that is later than by default. A new root would start its wait again.
+func (s *source) relayRoot(ctx context.Context, root protocol.Hash, deadline time.Time) (*document.VerifiedRoot, error) {
+	nodeClient, parameters := s.client, s.store.getParameters()
+	if time.Until(deadline) > parameters.GetStampTimeout() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(parameters.GetPeriod()))
+		defer cancel()
+		nodeClient = s.longWaitClient
+	}
+	answer, err := nodeClient.RelayRoot(ctx, root)
 	if err != nil {
 		return nil, err
 	}

@@ -1,11 +1,13 @@
 package observer_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,4 +99,59 @@ func TestMutualObserversStopRelayingRoots(t *testing.T) {
 		}
 		require.Greater(attempt, time.Since(changedAt), time.Second)
 	})
+}
+
+func TestRelayPassesOnRaisedWait(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	source, waits := startSource(t, network, network.BuildChain(1, backdateHeaders(time.Second))), make(chan string, 1)
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == rootsPath {
+			channels.TrySend(waits, request.URL.Query().Get("wait"))
+		}
+		return request.URL.Path == rootsPath
+	})))
+	running.waitForMetric(t, "laketon_observer_batch", 1, 1)
+	running.RequestTimeout = document.MaxWait
+	ctx, cancel := context.WithCancel(t.Context())
+	var request sync.WaitGroup
+	defer request.Wait()
+	defer cancel()
+	request.Go(func() {
+		for channels.WaitForDelay(ctx, 20*time.Millisecond) {
+			_, _ = running.StampRoot(ctx, protocol.Hash{1})
+		}
+	})
+	waitUntil(t, func(t *assert.CollectT) {
+		select {
+		case text := <-waits:
+			wait, _ := time.ParseDuration(text)
+			require.Greater(t, wait, 30*time.Second)
+		default:
+			require.Fail(t, "no root was relayed")
+		}
+	})
+}
+
+func TestObserverIsCatchingUpUntilSourceHasAnswered(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	source := startSource(t, network, network.BuildChain(5, nil))
+	var isSilent atomic.Bool
+	isSilent.Store(true)
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return isSilent.Load() })))
+	waitUntil(t, func(t *assert.CollectT) {
+		status, err := running.GetStatus(context.Background())
+		require.NoError(t, err)
+		require.Equal(t, document.StateStalled, status.State)
+	})
+	fetchStatusCode := func(t require.TestingT) int {
+		response, err := http.Get(running.url + "/v1/batches/6?allow_stale=true")
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusServiceUnavailable, fetchStatusCode(t))
+	isSilent.Store(false)
+	waitUntil(t, func(t *assert.CollectT) { require.Equal(t, http.StatusNotFound, fetchStatusCode(t)) })
 }

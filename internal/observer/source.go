@@ -35,7 +35,8 @@ var errRangeComplete = errors.New("the requested batches have arrived")
 
 // source is one member or observer whose answers fill a store. It is not trusted.
 type source struct {
-	client *client.Client
+	// longWaitClient has a request timeout that admits every wait.
+	client, longWaitClient *client.Client
 	// nodeURL may hold credentials.
 	nodeURL string
 	store   *store
@@ -80,6 +81,10 @@ func newSources(config Config, destination *store) ([]*source, error) {
 			invalidAnswerLog: rate.Sometimes{Interval: repeatedLogInterval}, failureLog: rate.Sometimes{Interval: repeatedLogInterval},
 		}
 		sources[index].status.Store(new(document.Status))
+		if sources[index].longWaitClient, err = sources[index].newStagingClient(destination.trust); err != nil {
+			return nil, err
+		}
+		sources[index].longWaitClient.RequestTimeout = 2 * document.MaxWait
 	}
 	return sources, nil
 }
@@ -138,6 +143,9 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		}
 	}
 	batchErr := s.fetchHighestBatch(ctx, min(status.Batch, archive.MaxBatch))
+	if batchErr == nil && status.Batch >= s.store.getLatestBatch() && (status.Batch > 0 || status.State != document.StateRecovering) {
+		s.store.noteCaughtUp()
+	}
 	s.fetchMissingHandover(ctx)
 	survey, err := s.client.SurveyEvidence(ctx)
 	if hasProblemType(err, document.ProblemCatchingUp) {

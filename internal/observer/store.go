@@ -44,6 +44,8 @@ type store struct {
 	reportFailure func(error)
 	latest        atomic.Pointer[protocol.LeaderCertificate]
 	isForked      atomic.Bool
+	// hasCaughtUp means that this process has stored the latest batch of a source.
+	hasCaughtUp atomic.Bool
 	// missingProofCount counts the convictions up to latest that no stored proof supports.
 	missingProofCount atomic.Uint64
 	// loadedHeader is the latest header on disk before any source has supplied one, or nil.
@@ -140,6 +142,12 @@ func (s *store) countMissing() uint64 {
 		return max(1, count)
 	}
 	return count
+}
+
+func (s *store) noteCaughtUp() {
+	if !s.hasCaughtUp.Swap(true) {
+		s.feed.NotifyArchiveChanged()
+	}
 }
 
 func (s *store) getParameters() protocol.Parameters {

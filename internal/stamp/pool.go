@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -145,6 +146,9 @@ type Config struct {
 
 // Pool is the engine's source of stamp roots. It is safe for concurrent use.
 type Pool struct {
+	// latestDeadline is the latest argument of ExtendDeadline, or nil.
+	latestDeadline atomic.Pointer[time.Time]
+
 	config     Config
 	hasPending atomic.Bool
 

@@ -1,7 +1,9 @@
 package stamp
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -49,3 +51,13 @@ func (pool *Pool) CoverRelayTree(tree *RelayTree, certificate *protocol.LeaderCe
 		group.PublishInclusion()
 	}
 }
+
+// ExtendDeadline reports that a request waits until deadline, which is later than by default.
+func (pool *Pool) ExtendDeadline(deadline time.Time) {
+	for previous := pool.latestDeadline.Load(); previous == nil || previous.Before(deadline); previous = pool.latestDeadline.Load() {
+		pool.latestDeadline.CompareAndSwap(previous, &deadline)
+	}
+}
+
+// GetDeadline returns the latest argument of ExtendDeadline, or the zero time.
+func (pool *Pool) GetDeadline() time.Time { return *cmp.Or(pool.latestDeadline.Load(), new(time.Time)) }
