@@ -22,6 +22,10 @@ A joiner's initial records now match any request, because they count only for th
 **Cost.** A member that was down at a replacement, at a removal of two, or at an admission that raises `2q - n` cannot complete a bare quorum.
 One that was down at any other admission now can. A joiner to four members needs all four as witnesses, or else asks the new set.
 
+**A stall that the fix caused.** A node that starts within twice the time bound of a handover asks the new set again, and then needed matches of the old one's remaining members too.
+Three joiners could not take over from three leavers while the fourth member was down. If the outgoing set has confirmed the log, and had not clearly retired at the start,
+the matches now count only in the new set. `guard.ConfirmationCountsUnlessItsSetHadRetired` and `cli.MemberReturnsAfterAllItsPeersWereReplaced` cover that.
+
 **Rejected.** The model finds a fork under each of these.
 
 | Rule | Fork |

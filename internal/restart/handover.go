@@ -13,14 +13,18 @@ func CoversHandover(state *safety.State, position signer.Position) bool {
 }
 
 // FollowHandover moves the fence to the current member set. handover ended the set GetSetNumber, and startUnixMillis is the time of the
-// start or pause by the present wall clock. If that set may have retired before then, holders of its keys can have forged every reply, so nothing is kept.
+// start or pause by the present wall clock. If that set may have retired before then, holders of its keys can have forged every reply, so no horizon is kept.
 func (f *Fence) FollowHandover(handover *protocol.Header, startUnixMillis int64) {
 	// The margin covers the errors of the certified time and of the local clock.
 	marginMillis := 2 * int64(f.state.Trust.GetVerifier(f.setNumber).MemberSet.Parameters.MaxTimeErrorMillis)
 	// Below the minimum set number, retired keys can have signed the handover again with a later time.
-	wasInOffice := handover.TimeUnixMillis > startUnixMillis+marginMillis && f.setNumber >= f.log.GetMinSetNumber()
+	isDateTrusted := f.setNumber >= f.log.GetMinSetNumber()
+	if f.isConfirmed && isDateTrusted && handover.TimeUnixMillis > startUnixMillis-marginMillis {
+		// The set was in office until about the start, so its matches have excluded its witnesses. Only those of the next set remain.
+		f.log.SetConfirmedSet(handover.NextMemberSetHash)
+	}
 	next := NewFence(f.state, f.log, f.self)
-	if wasInOffice {
+	if wasInOffice := isDateTrusted && handover.TimeUnixMillis > startUnixMillis+marginMillis; wasInOffice {
 		next.isConfirmed = f.isConfirmed && !CoversHandover(f.state, f.log.GetFloor())
 		if f.IsAboveHorizon(signer.Position{SetNumber: f.setNumber, Round: handover.Round}) {
 			next.horizon, next.confirmingFloor = f.horizon, f.confirmingFloor

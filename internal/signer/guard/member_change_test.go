@@ -3,6 +3,7 @@ package guard
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -136,5 +137,20 @@ func TestMemberThatMissedHandoverIsConfirmed(t *testing.T) {
 		require.False(t, f.addReports(test.matching[1:]...), name)
 		f.addReports(test.matching[0])
 		require.Equal(t, restart.LogConfirmed, f.GetLogState(), name)
+	}
+}
+
+// The member starts around the time of a replacement, and the outgoing set confirms its log. Members 1 and 4 are a bare quorum with it.
+func TestConfirmationCountsUnlessItsSetHadRetired(t *testing.T) {
+	for delay, expected := range map[time.Duration]restart.LogState{0: restart.LogConfirmed, time.Second: restart.LogUnconfirmed} {
+		c := newMemberChange(t, 4, testnet.Edit{Leaving: idList{3}, JoinCount: 1}, 0)
+		f := c.startMachine(true)
+		f.instant.UnixNanos = time.UnixMilli(c.certificates[len(c.certificates)-1].Header.TimeUnixMillis).Add(delay).UnixNano()
+		c.restartMachine(f)
+		require.True(t, f.addReports(1, 3))
+		c.followHandover(f)
+		require.False(t, f.addReports(1), "the next set may have given another machine its witnesses")
+		f.addReports(4)
+		require.Equal(t, expected, f.GetLogState(), "delay=%s", delay)
 	}
 }
