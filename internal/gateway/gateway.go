@@ -242,6 +242,14 @@ func (gateway *gateway) openStores() (err error) {
 		return err
 	}
 	gateway.closers = append(gateway.closers, gateway.Shards.Close)
+	if gateway.Proposals, err = store.OpenProposals(options); err != nil {
+		return err
+	}
+	gateway.closers = append(gateway.closers, gateway.Proposals.Close)
+	if gateway.Certificates, err = store.OpenCertificates(options); err != nil {
+		return err
+	}
+	gateway.closers = append(gateway.closers, gateway.Certificates.Close)
 	return nil
 }
 
@@ -265,7 +273,8 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	if err := streamReader.CheckStoredStream(); err != nil {
 		return err
 	}
-	storer.RegisterHandlers(services, fetcher)
+	storer.RegisterHandlers(services, fetcher, gateway.server.BuildProof)
+	gateway.server.FetchProof = fetcher.FetchProof
 	services.RegisterGauges()
 	services.AwaitsPredecessor.Store(true)
 	gateway.server.SetStartError(errors.New("reading the final keys from the stored batches"))
@@ -283,6 +292,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	if runRole := config.Testing.RunExtraRole; runRole != nil {
 		services.Goroutines.Go(func() { runRole(ctx, services) })
 	}
+	services.Goroutines.Go(func() { fetcher.ArchiveCertificates(ctx) })
 	services.Goroutines.Go(func() { streamReader.RepairBatches(ctx) })
 	if err := streamReader.ReplayKeys(ctx); err != nil || ctx.Err() != nil {
 		return err

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -121,4 +124,24 @@ func (f *firm) listEntryStatuses() (statuses []string) {
 		statuses = append(statuses, state.Status)
 	}
 	return statuses
+}
+
+func TestFormerMemberProvesItsLastEntries(t *testing.T) {
+	const handoverBatch = 24
+	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
+	runCluster(t, clusterOptions{memberCount: 5, edits: edits}, func(c *cluster) {
+		leaver := c.firms[4]
+		leaver.lastNodeBatch = handoverBatch
+		c.firms[3].wrapRoute(peer.GetProof, func(context.Context, *peer.Request, peer.Handler) ([]byte, error) {
+			return codec.Encode(&entry.Proof{Delivery: entry.Delivery{Entry: entry.New([entry.SaltSize]byte{}, "key", nil)}}), nil
+		})
+		c.startAndWait(c.firms...)
+		for range 2 {
+			require.Empty(c, leaver.postNewEntries(200, entry.MaxDataSize))
+		}
+		c.waitUntil("the member has left", func() bool { return leaver.getStatus().State == document.GatewayLeft })
+		batches := leaver.readStream(fmt.Sprint("from_batch=", handoverBatch-4), handoverBatch-2)
+		require.NotZero(c, batches[0].EntryCount)
+		leaver.checkProofs(batches)
+	})
 }

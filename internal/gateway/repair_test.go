@@ -30,10 +30,11 @@ func TestReplayGetsCertificatesThatNodeHasPruned(t *testing.T) {
 
 		for _, pruning := range c.firms {
 			pruning.firstNodeBatch.Store(firstBatch)
+			pruning.stopGateway()
+			pruning.removeDirectory("certificates")
 		}
-		f.stopGateway()
 		f.config.DataDirectory = c.TempDir()
-		c.startAndWait(f)
+		c.startAndWait(c.firms...)
 		require.GreaterOrEqual(c, f.getFirstBatch(), firstBatch)
 		f.firstAttemptBatch = new(f.getStatus().AppliedBatch + 1)
 		c.postForPeriods(2)

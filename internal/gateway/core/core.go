@@ -52,9 +52,11 @@ type Services struct {
 	Peers   *peer.Network
 	Queue   *queue.Queue
 	Batches *store.Batches
-	Shards  *store.Shards
-	Metrics *Metrics
-	Logger  *slog.Logger
+	// Proposals holds the whole content of each recent batch that Member has led.
+	Shards, Proposals *store.Shards
+	Certificates      *store.Certificates
+	Metrics           *Metrics
+	Logger            *slog.Logger
 
 	Congestion Congestion
 

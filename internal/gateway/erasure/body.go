@@ -46,6 +46,11 @@ func (body *Body) Transcode(c *codec.Codec) {
 	codec.Slice(c, &body.InvalidShards, protocol.MaxMemberCount)
 }
 
+// Encode is codec.Encode with one allocation for a valid batch.
+func (body *Body) Encode() []byte {
+	return codec.Append(make([]byte, 0, len(body.Content)+MaxShardOverhead), body)
+}
+
 // BuildBody decodes shards, which are as for [Code.DecodeShards].
 func (code Code) BuildBody(descriptor *entry.Descriptor, shards []Shard) *Body {
 	if content, isCodeword := code.DecodeShards(descriptor, shards); isCodeword {

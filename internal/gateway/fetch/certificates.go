@@ -41,9 +41,12 @@ func (linked *linkedHashes) getFirstBatch() uint64 {
 	return linked.lastBatch + 1 - uint64(len(linked.hashes))
 }
 
-// FetchCertificate gets a certificate that the member's node has pruned from any peer.
+// FetchCertificate gets a certificate that the member's node lacks from the gateway's store, or else from any peer.
 // If the peers have pruned it too, the error is a *peer.PrunedError with the node's first batch.
 func (fetcher *Fetcher) FetchCertificate(ctx context.Context, number uint64) (*protocol.LeaderCertificate, error) {
+	if stored, err := fetcher.Certificates.ReadCertificate(number); err == nil {
+		return stored, nil
+	}
 	certificate, err := fetcher.fetchLinkedCertificate(ctx, number)
 	if !errors.As(err, new(*peer.PrunedError)) {
 		return certificate, err

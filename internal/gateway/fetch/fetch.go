@@ -116,6 +116,20 @@ func (fetcher *Fetcher) findPrefetch(number uint64) *prefetch {
 	return fetcher.prefetches[number]
 }
 
+// FindPrefetchedBody returns the body of a batch that is not yet applied, or nil. It may not be the sealed one.
+func (fetcher *Fetcher) FindPrefetchedBody(number uint64) *erasure.Body {
+	if started := fetcher.findPrefetch(number); started != nil {
+		select {
+		case <-started.done:
+			if started.content != nil {
+				return started.content.Body
+			}
+		default:
+		}
+	}
+	return nil
+}
+
 // FetchContent makes one attempt to get batch, which is sealed with digest. timeout applies to each request.
 // The error is a *peer.PrunedError if every peer has pruned the batch.
 func (fetcher *Fetcher) FetchContent(ctx context.Context, batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*stream.Content, error) {
@@ -187,19 +201,29 @@ func (fetcher *Fetcher) FetchState(ctx context.Context, batch *chain.Batch, dige
 	return &sealed.State, nil
 }
 
-// fetchFromAny returns the first answer of a present member that passes verifyAnswer.
+// fetchFromAny returns the first answer that passes verifyAnswer.
 func fetchFromAny[Answer any, Pointer codec.Pointer[Answer]](
 	ctx context.Context, fetcher *Fetcher, route peer.Route, batch uint64, maxSize int, timeout time.Duration, verifyAnswer func(Pointer) error,
 ) (Pointer, error) {
-	answers, err := query[Pointer]{
-		set: fetcher.Chain.Node.GetTrustStore().GetLatestVerifier().MemberSet, route: route, batch: batch, answerCount: 1,
-		maxAnswerSize: maxSize, hedgeDelay: timeout / batchHedgeDivisor, timeout: timeout,
-		verifyAnswer: newAnswerDecoder(verifyAnswer),
-	}.collectAnswers(ctx, fetcher)
-	if err != nil {
-		return nil, err
+	return newAnyQuery(fetcher, route, batch, maxSize, timeout, verifyAnswer).collectAnswer(ctx, fetcher)
+}
+
+// newAnyQuery returns a query of the present members, and then of those that have left since batch, which may be its only holders.
+func newAnyQuery[Answer any, Pointer codec.Pointer[Answer]](
+	fetcher *Fetcher, route peer.Route, batch uint64, maxSize int, timeout time.Duration, verifyAnswer func(Pointer) error,
+) query[Pointer] {
+	trust := fetcher.Chain.Node.GetTrustStore()
+	created := query[Pointer]{
+		set: trust.GetLatestVerifier().MemberSet, route: route, batch: batch, answerCount: 1,
+		maxAnswerSize: maxSize, hedgeDelay: timeout / batchHedgeDivisor, timeout: timeout, verifyAnswer: newAnswerDecoder(verifyAnswer),
 	}
-	return answers[0], nil
+	for _, handover := range slices.Backward(trust.ListHandovers()) {
+		if handover.Certificate.Header.Batch < batch {
+			break
+		}
+		created.formerMembers = append(created.formerMembers, handover.Update.Removed...)
+	}
+	return created
 }
 
 // newAnswerDecoder returns the verifyAnswer of a query whose answers do not depend on their sender.

@@ -55,7 +55,10 @@ func (table *latencyTable) sortMembers(set *protocol.MemberSet, self protocol.Me
 
 // query asks the members of set for answerCount valid answers.
 type query[Answer any] struct {
-	set           *protocol.MemberSet
+	set *protocol.MemberSet
+	// formerMembers are asked after all members of set.
+	formerMembers []protocol.MemberID
+	body          []byte
 	route         peer.Route
 	batch         uint64
 	answerCount   int
@@ -80,7 +83,7 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTime := time.Now()
-	unasked := fetcher.latencies.sortMembers(query.set, fetcher.Member)
+	unasked := append(fetcher.latencies.sortMembers(query.set, fetcher.Member), query.formerMembers...)
 	requestCount := min(len(unasked), cmp.Or(query.maxRequestCount, len(unasked)))
 	unasked, replies := unasked[:requestCount], make(chan reply, requestCount)
 	askMembers := func(count int) {
@@ -114,13 +117,22 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 	return answers, nil
 }
 
+// collectAnswer is collectAnswers for an answerCount of 1.
+func (query query[Answer]) collectAnswer(ctx context.Context, fetcher *Fetcher) (answer Answer, err error) {
+	answers, err := query.collectAnswers(ctx, fetcher)
+	if err != nil {
+		return answer, err
+	}
+	return answers[0], nil
+}
+
 func (query query[Answer]) askMember(ctx context.Context, fetcher *Fetcher, member protocol.MemberID) (answer Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, query.timeout)
 	defer cancel()
 	// Until it has given a valid answer, the member counts as timed out, so concurrent queries prefer others.
 	fetcher.latencies.recordLatency(member, query.timeout)
 	startTime := time.Now()
-	encoded, err := fetcher.Peers.CallMember(ctx, member, query.route, query.batch, nil, query.maxAnswerSize)
+	encoded, err := fetcher.Peers.CallMember(ctx, member, query.route, query.batch, query.body, query.maxAnswerSize)
 	if err != nil {
 		return answer, err
 	}

@@ -99,15 +99,12 @@ func (fetcher *Fetcher) fetchFromRelay(ctx context.Context, relay protocol.Membe
 // fetchFromFastest returns a final batch from one of the fastest peers, or nil if none of those has applied it.
 func (fetcher *Fetcher) fetchFromFastest(ctx context.Context, batch *chain.Batch, digest protocol.Hash) *erasure.Body {
 	timeout := batch.GetRequestTimeout()
-	bodies, err := query[*erasure.Body]{
+	body, _ := query[*erasure.Body]{
 		set: batch.Verifier.MemberSet, route: peer.GetBatch, batch: batch.Number, answerCount: 1, maxRequestCount: bodyRequestCount,
 		maxAnswerSize: batch.GetMaxBodySize(), hedgeDelay: timeout / batchHedgeDivisor, timeout: timeout / 2,
 		verifyAnswer: newAnswerDecoder(func(body *erasure.Body) error { return batch.Code.VerifyBody(body, digest) }),
-	}.collectAnswers(ctx, fetcher)
-	if err != nil {
-		return nil
-	}
-	return bodies[0]
+	}.collectAnswer(ctx, fetcher)
+	return body
 }
 
 // ServeContent returns the content of a batch whose prefetch has started, once to each member whose relay this gateway is.

@@ -6,14 +6,18 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
+
+const proofRetryDelay = time.Second
 
 func (server *Server) getProof(response http.ResponseWriter, request *http.Request) error {
 	query, queryErr := api.ParseQuery(request, "wait")
@@ -26,21 +30,61 @@ func (server *Server) getProof(response http.ResponseWriter, request *http.Reque
 		return errTooManyReads
 	}
 	defer server.proofReads.Release(1)
-	ctx, cancel := context.WithTimeout(request.Context(), wait)
-	defer cancel()
-	proof, err := server.buildInclusion(ctx, number, index)
+	proof, err := server.waitForProof(request.Context(), wait, number, index)
 	if err != nil {
 		return err
 	}
-	recording, _, err := server.Chain.WaitForSeal(request.Context(), proof.Descriptor.Batch)
+	return writeJSON(response, document.NewEntryProof(proof))
+}
+
+// waitForProof asks the peers if the member leaves before the batches that the proof needs are final.
+func (server *Server) waitForProof(ctx context.Context, wait time.Duration, number, index uint64) (*entry.Proof, error) {
+	deadline := time.Now().Add(wait)
+	waitCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if lastRunBatch := server.LastRunBatch.Load(); lastRunBatch != nil {
+		// The wait ends at the handover, after which the gateway may never apply another batch.
+		server.Goroutines.Go(func() {
+			defer cancel()
+			_ = server.Batches.WaitForBatch(waitCtx, *lastRunBatch)
+			_, _ = server.Chain.WaitForLatest(waitCtx, *lastRunBatch+uint64(server.Chain.GetLatest().Parameters.SealLag))
+		})
+	}
+	proof, err := server.buildProof(ctx, waitCtx, number, index)
+	if err == nil || server.GetState() != document.GatewayLeft {
+		return proof, err
+	} else if outcome, outcomeErr := server.waitForOutcome(waitCtx, number); outcomeErr != nil || index >= uint64(outcome.Link.EntryCount) {
+		return nil, err
+	}
+	for {
+		if proof, err = server.FetchProof(ctx, number, uint32(index)); err == nil {
+			return proof, nil
+		} else if time.Until(deadline) < proofRetryDelay || !channels.WaitForDelay(ctx, proofRetryDelay) {
+			return nil, api.NewProblem(document.ProblemCatchingUp, "the member has left, and no peer has supplied the proof: %v", err)
+		}
+	}
+}
+
+// BuildProof returns the proof of an entry from the gateway's own stores, and waits for the batches that this needs until ctx ends.
+func (server *Server) BuildProof(ctx context.Context, number, index uint64) (*entry.Proof, error) {
+	return server.buildProof(ctx, ctx, number, index)
+}
+
+// buildProof waits for batches until waitCtx ends, and for the seal's certificate until ctx ends.
+func (server *Server) buildProof(ctx, waitCtx context.Context, number, index uint64) (*entry.Proof, error) {
+	proof, err := server.buildInclusion(waitCtx, number, index)
+	if err != nil {
+		return nil, err
+	}
+	recording, _, err := server.Chain.WaitForSeal(ctx, proof.Descriptor.Batch)
 	if errors.As(err, new(*peer.PrunedError)) {
-		return api.NewProblem(document.ProblemBatchPruned, "no node retains the seal: %v", err)
+		return nil, api.NewProblem(document.ProblemBatchPruned, "no node or gateway retains the seal: %v", err)
 	} else if err != nil {
-		return api.NewProblem(document.ProblemCatchingUp, "the node did not supply the seal: %v", err)
+		return nil, api.NewProblem(document.ProblemCatchingUp, "the node did not supply the seal: %v", err)
 	}
 	isEarly := recording.Number < proof.Descriptor.Batch+uint64(recording.Parameters.SealLag)
 	proof.Seal = protocol.SealProof{IsFinal: true, IsEarly: isEarly, Certificate: *recording.Certificate}
-	return writeJSON(response, document.NewEntryProof(proof))
+	return proof, nil
 }
 
 // buildInclusion returns a proof without its Seal. It ends at the first sealed descriptor whose state includes the batch with the given number.

@@ -21,6 +21,7 @@ import (
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/httpserve"
 	"laketon.example/laketon/internal/gateway/queue"
 	"laketon.example/laketon/internal/gateway/store"
@@ -65,6 +66,9 @@ type handler func(http.ResponseWriter, *http.Request) error
 // Server is safe for concurrent use.
 type Server struct {
 	*core.Services
+	// FetchProof gets a verified proof from a peer. It is set before SetStartError receives nil.
+	FetchProof func(ctx context.Context, number uint64, index uint32) (*entry.Proof, error)
+
 	token                                       string
 	bodyMemory, streams, proofReads, proofLoads *semaphore.Weighted
 	scrapes                                     *fairshare.Semaphore

@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/stream"
 )
@@ -106,10 +107,15 @@ func (leader *Leader) leadBatch(collection *collection) error {
 		leader.alterProposal(proposal)
 	}
 	collectionTime := time.Since(batch.ReceivedAt)
+	// The leader's copy lets the stream continue if the storers lose their shards.
+	saved := make(chan error, 1)
+	leader.Goroutines.Go(func() {
+		saved <- leader.Proposals.SaveShard(batch.Number, (&erasure.Body{Descriptor: proposal.Descriptor, Content: proposal.Content}).Encode())
+	})
 	availability, err := leader.disperseShards(proposal)
 	leader.Logger.Debug("dispersed batch", "batch", batch.Number, "run_count", len(collection.runs), "size", len(proposal.Content), "capacity", collection.capacity,
 		"collected_ms", collectionTime.Milliseconds(), "signed_ms", time.Since(batch.ReceivedAt).Milliseconds(), "is_available", err == nil)
-	if err != nil {
+	if err := cmp.Or(err, <-saved); err != nil {
 		return err
 	}
 	leader.RetryOperation(ctx, core.OperationNode, func() error {

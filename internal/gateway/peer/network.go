@@ -49,8 +49,10 @@ var (
 	GetBatch = Route{http.MethodGet, "batches"}
 	// GetState returns a stream.SealedState.
 	GetState = Route{http.MethodGet, "states"}
-	// GetCertificate returns a protocol.LeaderCertificate from the peer's node.
+	// GetCertificate returns a protocol.LeaderCertificate from the peer's store or node.
 	GetCertificate = Route{http.MethodGet, "certificates"}
+	// GetProof sends the index of an entry as a u32, and returns its entry.Proof to a former member.
+	GetProof = Route{http.MethodGet, "proofs"}
 	// postRecords sends records, and returns those that the sender lacks. For an empty list it returns those of the sender's member.
 	postRecords = Route{http.MethodPost, "records"}
 )

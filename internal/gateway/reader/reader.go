@@ -76,7 +76,8 @@ func (reader *Reader) applyBatches(ctx context.Context) error {
 		if loads = append(loads, load); len(loads) < lookaheadCount {
 			continue
 		}
-		reader.ReportFailure(core.OperationDisk, errors.Join(reader.Batches.PruneBatches(), reader.Shards.PruneShards(reader.Batches.GetAppliedBatch())))
+		appliedBatch := reader.Batches.GetAppliedBatch()
+		reader.ReportFailure(core.OperationDisk, errors.Join(reader.Batches.PruneBatches(), reader.Shards.PruneShards(appliedBatch), reader.Proposals.PruneShards(appliedBatch)))
 		final := <-loads[0]
 		if loads = loads[1:]; ctx.Err() != nil {
 			return nil

@@ -175,8 +175,7 @@ func (batches *Batches) AppendBatch(outcome *stream.Outcome, body *erasure.Body,
 	var records []segmentlog.Record
 	if body != nil {
 		record.sealedCount++
-		encoded := codec.Append(make([]byte, 0, len(body.Content)+erasure.MaxShardOverhead), body)
-		records = append(records, segmentlog.Record{Number: computeBodyNumber(outcome.Batch), Payload: encoded})
+		records = append(records, segmentlog.Record{Number: computeBodyNumber(outcome.Batch), Payload: body.Encode()})
 	}
 	if err := batches.log.AppendRecords(append(records, segmentlog.Record{Number: computeOutcomeNumber(outcome.Batch), Payload: codec.Encode(&record)})...); err != nil {
 		return err

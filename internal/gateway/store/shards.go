@@ -34,8 +34,13 @@ type Shards struct {
 }
 
 // OpenShards loads or creates the shards in options.Directory.
-func OpenShards(options Options) (*Shards, error) {
-	log, err := options.openLog("shards", shardSegmentSize)
+func OpenShards(options Options) (*Shards, error) { return options.openShards("shards") }
+
+// OpenProposals is OpenShards for the batches that the member has led. Each of its shards is the whole batch, as an encoded erasure.Body.
+func OpenProposals(options Options) (*Shards, error) { return options.openShards("proposals") }
+
+func (options Options) openShards(name string) (*Shards, error) {
+	log, err := options.openLog(name, shardSegmentSize)
 	if err != nil {
 		return nil, err
 	}

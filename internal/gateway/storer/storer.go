@@ -3,6 +3,7 @@ package storer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,6 +16,7 @@ import (
 
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/fetch"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/store"
@@ -35,6 +37,8 @@ const (
 	maxShardAttemptCount = 2
 	// maxCertificatesPerSecond bounds the requests that all peers together cause at the node.
 	maxCertificatesPerSecond = 50
+	// maxProofsPerSecond bounds the batches that all former members together make the gateway read.
+	maxProofsPerSecond = 20
 )
 
 // readerState limits what one peer downloads.
@@ -47,10 +51,14 @@ type readerState struct {
 	shardSlots *semaphore.Weighted
 }
 
+// ProofBuilder returns the proof of an entry, and waits for the batches that this needs until ctx ends.
+type ProofBuilder func(ctx context.Context, number, index uint64) (*entry.Proof, error)
+
 type storer struct {
 	*core.Services
-	fetcher                   *fetch.Fetcher
-	bulkRate, certificateRate *rate.Limiter
+	fetcher                              *fetch.Fetcher
+	buildProof                           ProofBuilder
+	bulkRate, certificateRate, proofRate *rate.Limiter
 	// readers maps a member to its *readerState.
 	readers sync.Map
 
@@ -60,9 +68,11 @@ type storer struct {
 }
 
 // RegisterHandlers serves the routes of a storer. Each stored shard starts a prefetch in fetcher.
-func RegisterHandlers(services *core.Services, fetcher *fetch.Fetcher) {
+func RegisterHandlers(services *core.Services, fetcher *fetch.Fetcher, buildProof ProofBuilder) {
 	storer := &storer{Services: services, fetcher: fetcher, bulkRate: rate.NewLimiter(min(rate.Inf, rate.Limit(bulkUploadShare*services.UploadBytesPerSecond)), bulkBurstSize)}
 	storer.certificateRate, storer.shardAttemptCounts = rate.NewLimiter(maxCertificatesPerSecond, 1), map[*chain.Batch]int{}
+	storer.buildProof, storer.proofRate = buildProof, rate.NewLimiter(maxProofsPerSecond, 1)
+	services.Peers.SetHandler(peer.GetProof, storer.serveProof)
 	services.Peers.SetHandler(peer.PutShard, storer.handleShard)
 	services.Peers.SetHandler(peer.GetShard, storer.serveShard)
 	services.Peers.SetHandler(peer.GetContent, storer.serveContent)
@@ -201,10 +211,22 @@ func (storer *storer) checkStored(first, last uint64) error {
 }
 
 func (storer *storer) serveBatch(ctx context.Context, request *peer.Request) ([]byte, error) {
-	if err := storer.checkStored(request.Batch, request.Batch); err != nil {
+	err := storer.checkStored(request.Batch, request.Batch)
+	if err != nil && storer.Proposals.FindShard(request.Batch) == nil && storer.fetcher.FindPrefetchedBody(request.Batch) == nil {
 		return nil, err
 	}
-	return storer.serveBulk(ctx, request, func() ([]byte, error) { return storer.Batches.ReadBody(request.Batch) })
+	return storer.serveBulk(ctx, request, func() ([]byte, error) {
+		// A gateway that cannot apply the batch yet may be its only holder. The reader compares the answer with the seal.
+		if err := storer.checkStored(request.Batch, request.Batch); err == nil {
+			return storer.Batches.ReadBody(request.Batch)
+		} else if proposal := storer.Proposals.FindShard(request.Batch); proposal != nil {
+			return proposal, nil
+		} else if body := storer.fetcher.FindPrefetchedBody(request.Batch); body != nil {
+			return body.Encode(), nil
+		} else {
+			return nil, err
+		}
+	})
 }
 
 func (storer *storer) serveState(ctx context.Context, request *peer.Request) ([]byte, error) {
@@ -229,15 +251,38 @@ func (storer *storer) serveCertificate(ctx context.Context, request *peer.Reques
 		return nil, fmt.Errorf("batch=%d, expected 1 to %d", request.Batch, latestBatch)
 	}
 	return storer.serveBulk(ctx, request, func() ([]byte, error) {
-		if err := storer.certificateRate.Wait(storer.Lifetime); err != nil {
+		stored, storeErr := storer.Certificates.ReadCertificate(request.Batch)
+		if storeErr == nil {
+			return codec.Encode(stored), nil
+		} else if err := storer.certificateRate.Wait(storer.Lifetime); err != nil {
 			return nil, err
 		}
 		certificate, err := storer.Chain.Node.GetCertificate(ctx, request.Batch)
-		if chain.IsPruned(err) {
+		if chain.IsPruned(err) && errors.Is(storeErr, store.ErrNoCertificate) {
 			return nil, &peer.PrunedError{FirstBatch: request.Batch + 1}
 		} else if err != nil {
 			return nil, fmt.Errorf("the node did not supply the certificate of batch=%d", request.Batch)
 		}
 		return codec.Encode(certificate), nil
+	})
+}
+
+func (storer *storer) serveProof(ctx context.Context, request *peer.Request) ([]byte, error) {
+	const indexSize = 4
+	index, err := request.ReadBody(indexSize)
+	if err != nil || len(index) != indexSize {
+		return nil, fmt.Errorf("body has %d bytes, expected %d", request.BodySize, indexSize)
+	} else if request.Sender == storer.Member || entry.FindRemoval(storer.Chain.Node.GetTrustStore(), request.Sender) == nil {
+		return nil, fmt.Errorf("sender=%d, expected another member that has left", request.Sender)
+	}
+	return storer.serveBulk(ctx, request, func() ([]byte, error) {
+		if err := storer.proofRate.Wait(storer.Lifetime); err != nil {
+			return nil, err
+		}
+		proof, err := storer.buildProof(ctx, request.Batch, uint64(binary.BigEndian.Uint32(index)))
+		if err != nil {
+			return nil, fmt.Errorf("no proof of batch=%d is available", request.Batch)
+		}
+		return codec.Encode(proof), nil
 	})
 }

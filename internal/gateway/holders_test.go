@@ -1,0 +1,188 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+func (f *firm) removeDirectory(name string) {
+	require.NoError(f, os.RemoveAll(filepath.Join(f.config.DataDirectory, name)))
+}
+
+// pruneNodes makes every node prune the certificates before the latest one.
+func (c *cluster) pruneNodes() {
+	for _, f := range c.firms {
+		f.firstNodeBatch.Store(c.chain.latest.GetValue())
+	}
+}
+
+// stopAfterSeal stops all gateways while the latest batch has a seal and is not final.
+func (c *cluster) stopAfterSeal() {
+	require.NoError(c, c.chain.latest.WaitForValue(c.Context(), c.chain.latest.GetValue()+1))
+	time.Sleep(period - time.Millisecond)
+	for _, f := range c.firms {
+		f.stopGateway()
+	}
+	c.chain.mutex.Lock()
+	defer c.chain.mutex.Unlock()
+	require.NotNil(c, c.chain.seals[c.chain.latest.GetValue()])
+}
+
+func TestProofsOutlastCertificatesOfNodes(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		c.startAndWait(c.firms...)
+		c.postForPeriods(4)
+		batches := c.checkStreams()
+		// As after an upgrade, the gateway fills an empty store from its node.
+		c.firms[0].stopGateway()
+		c.firms[0].removeDirectory("certificates")
+		c.startAndWait(c.firms[0])
+		time.Sleep(20 * period)
+		c.pruneNodes()
+		for _, f := range c.firms {
+			f.stopGateway()
+		}
+		c.firms[0].startGateway()
+		time.Sleep(period)
+		c.firms[0].checkProofs(batches)
+	})
+}
+
+func TestStreamResumesAfterOutageBeyondRetentionOfNodes(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		c.startAndWait(c.firms...)
+		c.postForPeriods(2)
+		c.firms[2].stopGateway()
+		c.firms[3].stopGateway()
+		c.postForPeriods(2)
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), 32))
+		c.pruneNodes()
+		c.firms[3].config.DataDirectory = c.TempDir()
+		c.startAndWait(c.firms[2:]...)
+		_, problem := c.firms[3].postEntries(c.firms[3].acknowledged...)
+		require.Empty(c, problem)
+		c.checkStreams()
+	})
+}
+
+func TestStreamContinuesIfAllStorersLoseShardOfUnreadBatch(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		c.startAndWait(c.firms...)
+		c.postForPeriods(2)
+		c.stopAfterSeal()
+		for _, f := range c.firms {
+			f.removeDirectory("shards")
+		}
+		c.startAndWait(c.firms...)
+		c.checkStreams()
+	})
+}
+
+func TestKnownIssueStreamStopsWithoutAnyCopy(t *testing.T) {
+	for name, loseCopies := range map[string]func(*cluster){
+		"content": func(c *cluster) {
+			for _, f := range c.firms {
+				f.removeDirectory("shards")
+				f.removeDirectory("proposals")
+			}
+		},
+		"certificates": func(c *cluster) {
+			time.Sleep(8 * period)
+			c.pruneNodes()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				c.startAndWait(c.firms...)
+				c.stopAfterSeal()
+				loseCopies(c)
+				for _, f := range c.firms {
+					f.startGateway()
+				}
+				time.Sleep(conditionTimeout)
+				knownissue.RequireReproduced(t, c.firms[0].getStatus().State == document.GatewayCatchingUp)
+			})
+		})
+	}
+}
+
+func TestStreamContinuesAfterChangeThatReplacesAllMembers(t *testing.T) {
+	const handoverBatch = 24
+	edits := []testnet.Edit{{JoinCount: 4, Leaving: []protocol.MemberID{0, 1, 2, 3}}}
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
+	runCluster(t, clusterOptions{memberCount: 4, edits: edits, editParameters: editParameters}, func(c *cluster) {
+		leavers, joiners := c.firms[:4], c.firms[4:]
+		for _, f := range leavers {
+			f.lastNodeBatch = handoverBatch
+			f.startGateway()
+		}
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch+1))
+		c.startAndWait(joiners...)
+		require.Empty(c, joiners[0].postNewEntries(1, 1))
+		c.waitUntil("the entry is final", func() bool { return len(joiners[1].listFinalKeys(joiners[0].member)) == 1 })
+	})
+}
+
+func TestReadersGetBatchThatOnlySupersededGatewayServes(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first, lagging := c.firms[0], c.firms[3]
+		second := first.addGateway(c.TempDir())
+		var isWithholding atomic.Bool
+		for _, f := range []*firm{second, c.firms[1], c.firms[2]} {
+			f.config.Testing.WrapHandler = func(route peer.Route, handler peer.Handler) peer.Handler {
+				return func(ctx context.Context, request *peer.Request) ([]byte, error) {
+					if isWithholding.Load() && (route == peer.GetShard || route == peer.GetBatch) && request.Sender == lagging.member {
+						return nil, errors.New("nothing is stored")
+					}
+					return handler(ctx, request)
+				}
+			}
+		}
+		c.startAndWait(c.firms...)
+		lagging.stopGateway()
+		c.postForPeriods(2)
+		second.startGateway()
+		c.waitUntil("the second gateway is ready", second.isReady)
+		isWithholding.Store(true)
+		c.startAndWait(lagging)
+	})
+}
+
+func TestSupersededGatewaySignsNoShard(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first, liar := c.firms[0], c.firms[3]
+		second := first.addGateway(c.TempDir())
+		liar.config.Testing.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			return c.network.dialAddress(ctx, network, strings.TrimPrefix(address, "next."))
+		}
+		var requestCount, signatureCount atomic.Int64
+		first.wrapRoute(peer.PutShard, func(ctx context.Context, request *peer.Request, handler peer.Handler) ([]byte, error) {
+			signature, err := handler(ctx, request)
+			if requestCount.Add(1); err == nil {
+				signatureCount.Add(1)
+			}
+			return signature, err
+		})
+		c.startAndWait(c.firms...)
+		c.startAndWait(second)
+		requestCount.Store(0)
+		signatureCount.Store(0)
+		c.waitUntil("the liar has sent a shard", func() bool { return requestCount.Load() > 0 })
+		require.Zero(c, signatureCount.Load())
+	})
+}
