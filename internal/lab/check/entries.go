@@ -92,6 +92,8 @@ func (c *entryChecker) checkCompleteness(result *Result) {
 	result.Note = c.describeLatencies(latencies)
 	if actual, limit := latencies.ComputePercentile(99), time.Duration(c.run.MaxEntryP99); limit > 0 && actual > limit {
 		result.judgeCase(false, "entries had a latency of p99=%s, expected at most %s", actual, limit)
+	} else if latencies.CountSamples() == 0 {
+		result.judgeCase(false, "no entry was acknowledged and became final, expected the scenario's load")
 	}
 	due, last := c.batches[len(c.batches)-1-entryGraceBatchCount], c.batches[len(c.batches)-1]
 	// The last batch can be recorded just after the observation ends on some host, whose members then count as absent.

@@ -73,17 +73,20 @@ func TestFindExactlyThePlantedEntryViolation(t *testing.T) {
 		plantViolation func(*fixture)
 		expected       []string
 	}{
-		"none":                     {func(*fixture) {}, nil},
-		"different lines":          {editStream(8, 8, func(batch *history.EntryBatch) { batch.LinesHash[1]++ }), []string{"identical_entry_streams"}},
-		"skipped batch":            {removeFromStream(8, 8), []string{"identical_entry_streams", "entries_once_in_order"}},
-		"sealed as void":           {editStream(1, batchCount, func(batch *history.EntryBatch) { batch.Status = document.SealVoid }), []string{"stream_follows_seals"}},
-		"honest invalid":           {editStream(8, 8, func(batch *history.EntryBatch) { batch.Status = document.SealInvalid }), []string{"stream_follows_seals"}},
-		"repeated entry":           {editStream(8, 8, func(batch *history.EntryBatch) { batch.Own[0].Count++ }), []string{"entries_once_in_order"}},
-		"lost entry":               {editStream(8, 8, func(batch *history.EntryBatch) { batch.Own[0].Count-- }), []string{"entries_once_in_order"}},
-		"altered entry":            {editStream(8, 8, func(batch *history.EntryBatch) { batch.Own[0].First = -1 }), []string{"entries_once_in_order"}},
-		"never delivered":          {editStream(10, batchCount, func(batch *history.EntryBatch) { batch.Own = nil }), []string{"acknowledged_entries_final"}},
-		"stopped stream":           {removeFromStream(10, batchCount), []string{"acknowledged_entries_final"}},
-		"within the grace":         {removeFromStream(12, batchCount), nil},
+		"none":             {func(*fixture) {}, nil},
+		"different lines":  {editStream(8, 8, func(batch *history.EntryBatch) { batch.LinesHash[1]++ }), []string{"identical_entry_streams"}},
+		"skipped batch":    {removeFromStream(8, 8), []string{"identical_entry_streams", "entries_once_in_order"}},
+		"sealed as void":   {editStream(1, batchCount, func(batch *history.EntryBatch) { batch.Status = document.SealVoid }), []string{"stream_follows_seals"}},
+		"honest invalid":   {editStream(8, 8, func(batch *history.EntryBatch) { batch.Status = document.SealInvalid }), []string{"stream_follows_seals"}},
+		"repeated entry":   {editStream(8, 8, func(batch *history.EntryBatch) { batch.Own[0].Count++ }), []string{"entries_once_in_order"}},
+		"lost entry":       {editStream(8, 8, func(batch *history.EntryBatch) { batch.Own[0].Count-- }), []string{"entries_once_in_order"}},
+		"altered entry":    {editStream(8, 8, func(batch *history.EntryBatch) { batch.Own[0].First = -1 }), []string{"entries_once_in_order"}},
+		"never delivered":  {editStream(10, batchCount, func(batch *history.EntryBatch) { batch.Own = nil }), []string{"acknowledged_entries_final"}},
+		"stopped stream":   {removeFromStream(10, batchCount), []string{"acknowledged_entries_final"}},
+		"within the grace": {removeFromStream(12, batchCount), nil},
+		"no acknowledgement": {func(f *fixture) {
+			f.removeRecords(func(record history.Record) bool { return record.Entries != nil && record.Entries.AcknowledgedCount > 0 })
+		}, []string{"acknowledged_entries_final"}},
 		"latency within the limit": {func(f *fixture) { f.run.MaxEntryP99 = convertSeconds(9) }, nil},
 		"latency above the limit":  {func(f *fixture) { f.run.MaxEntryP99 = convertSeconds(7) }, []string{"acknowledged_entries_final"}},
 		"stopped stream, and a batch after the observation": {func(f *fixture) {

@@ -22,7 +22,9 @@ func TrackUnsyncedAppend(operation diskfault.Operation, path string) error {
 		time.Sleep(10 * time.Millisecond)
 	}
 	information, err := os.Stat(path)
-	if err := errors.Join(err, os.RemoveAll(path+syncedSizeSuffix)); err != nil || operation != diskfault.OperationWrite {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // The gateway creates such a file atomically.
+	} else if err := errors.Join(err, os.RemoveAll(path+syncedSizeSuffix)); err != nil || operation != diskfault.OperationWrite {
 		return err
 	}
 	return os.Symlink(strconv.FormatInt(information.Size(), 10), path+syncedSizeSuffix)
