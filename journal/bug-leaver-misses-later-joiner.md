@@ -8,4 +8,4 @@ Found by a model testing the evidence fixes. One half of a conflict was at a lea
 - **Tests:** `node.LaterHandoversAddReceiversAndRemoveNone`, `node.LaterJoinersAreBounded`, `node.DepartedMemberQueriesLaterJoinerDuringUploadBackoff`.
 - **Cost:** a later joiner gets the same queries and uploads as any member.
 - **Open:** a forged successor of the leaver's last member set hides the real one, and so its joiners (`node.KnownIssueForgedHandoverHidesJoinerFromLeaver`).
-  The leaver cannot tell the two apart. Following every branch was not tried: a forger can fill any bound on their number.
+  The leaver cannot tell the two apart. Following every branch was not tried: a forger can fill any bound on their number. [A later fix](bug-leaver-halves-late-or-hidden.md) bounds them for each source.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -95,4 +96,17 @@ func TestSearchAfterAForkAnnouncesArchivedAbstentionCertificates(t *testing.T) {
 	}
 	c.nodes[0].HandleFork(&evidence.Fork{First: buildBranch(400), Second: buildBranch(401)})
 	c.requireProofs([]int{0, 1, 2, 3})
+}
+
+// Expected failure: an honest member whose vote log was rolled back signs the same pair, so it can be no evidence.
+func TestKnownIssueCommitAndAbstentionGoUnproved(t *testing.T) {
+	isProved := func(voteType protocol.StatementType) bool {
+		c := newModelCluster(t, 4, 1)
+		c.sendStatement(0, c.buildStatement(voteType, c.round, 0), c.nodes...)
+		c.commitRound(c.listQuorum(true), c.nodes)
+		c.runFor(proofTimeout)
+		return c.nodes[0].accused[0]
+	}
+	require.True(t, isProved(protocol.TypeSkip), "control: a skip vote is evidence")
+	knownissue.RequireReproduced(t, !isProved(protocol.TypeAbstain))
 }

@@ -25,10 +25,17 @@ type ClaimsResponse struct {
 // Transcode implements [codec.Value].
 func (response *ClaimsResponse) Transcode(c *codec.Codec) {
 	response.Next.Transcode(c)
-	codec.Slice(c, &response.Claims, maxPageLengths[LogClaims])
+	codec.Slice(c, &response.Claims, MaxClaimsPageLength)
 }
 
-func (a *announcer) listClaims(request ClaimsRequest) *ClaimsResponse {
+// MaxClaimsPageLength limits [ClaimsResponse.Claims].
+const MaxClaimsPageLength = 512
+
+func (a *announcer) getClaimsEnd() ClaimsRequest {
+	return ClaimsRequest{Session: a.config.Session, Start: a.logs[LogClaims].end, StatementsStart: max(a.logs[LogStatements].end, a.logs[LogExcessClaims].end, a.logs[LogDistantClaims].end)}
+}
+
+func (a *announcer) listClaims(request ClaimsRequest, maxLength int) *ClaimsResponse {
 	if request.Session != a.config.Session {
 		request = ClaimsRequest{Session: a.config.Session}
 	}
@@ -37,10 +44,10 @@ func (a *announcer) listClaims(request ClaimsRequest) *ClaimsResponse {
 		var entries []entry
 		for _, log := range logs {
 			unread := a.logs[log].entries[a.logs[log].countBefore(*start):]
-			entries = append(entries, unread[:min(len(unread), maxPageLengths[LogClaims])]...)
+			entries = append(entries, unread[:min(len(unread), maxLength)]...)
 		}
 		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.sequence, b.sequence) })
-		for _, e := range entries[:min(len(entries), maxPageLengths[LogClaims]-len(response.Claims))] {
+		for _, e := range entries[:min(len(entries), maxLength-len(response.Claims))] {
 			*start = e.sequence + 1
 			if !a.proofs.isObsolete(&e) {
 				response.Claims = append(response.Claims, *e.claim)

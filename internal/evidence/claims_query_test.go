@@ -29,7 +29,7 @@ func TestDepartedMemberAnswersClaimsWithItsCertificates(t *testing.T) {
 		c.runFor(3 * time.Second)
 
 		pageCount, uploadedCount := 0, 0
-		for response := receiver.ListClaims(evidence.ClaimsRequest{Start: 1 << 40}); len(response.Claims) > 0; response = receiver.ListClaims(response.Next) {
+		for response := receiver.ListClaims(evidence.ClaimsRequest{Start: 1 << 40}, evidence.MaxClaimsPageLength); len(response.Claims) > 0; response = receiver.ListClaims(response.Next, evidence.MaxClaimsPageLength) {
 			pageCount++
 			for claims := response.Claims; len(claims) > 0; c.runFor(time.Second) {
 				require.Less(t, c.now, time.Hour)
@@ -58,7 +58,7 @@ func FuzzClaimsResponse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if response := new(evidence.ClaimsResponse); codec.Decode(encoded, response) == nil {
 			node := newModelCluster(t, 4, 1).nodes[0]
-			require.Empty(t, node.ListClaims(response.Next).Claims)
+			require.Empty(t, node.ListClaims(response.Next, evidence.MaxClaimsPageLength).Claims)
 			require.NoError(t, codec.Decode(codec.Encode(new(node.AnswerClaims(response.Claims).Transfer)), new(evidence.Transfer)))
 		}
 	})
@@ -68,9 +68,9 @@ func TestClaimsQueryListsGossipedProposalOnce(t *testing.T) {
 	c := newModelCluster(t, 4, 1)
 	c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), c.nodes[0])
 	c.runFor(proofTimeout)
-	response := c.nodes[1].ListClaims(evidence.ClaimsRequest{})
+	response := c.nodes[1].ListClaims(evidence.ClaimsRequest{}, evidence.MaxClaimsPageLength)
 	require.Len(t, response.Claims, 1)
-	require.Empty(t, c.nodes[1].ListClaims(response.Next).Claims)
+	require.Empty(t, c.nodes[1].ListClaims(response.Next, evidence.MaxClaimsPageLength).Claims)
 }
 
 func TestDepartedMemberAnswersClaimWithAnnouncedHalf(t *testing.T) {
@@ -82,7 +82,7 @@ func TestDepartedMemberAnswersClaimWithAnnouncedHalf(t *testing.T) {
 			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round+distance, 2), members[0])
 			c.runFor(proofTimeout)
 			require.Empty(t, members[0].listAccused())
-			claims := members[0].ListClaims(evidence.ClaimsRequest{}).Claims
+			claims := members[0].ListClaims(evidence.ClaimsRequest{}, evidence.MaxClaimsPageLength).Claims
 			for range 2 {
 				answers := departed[0].AnswerClaims(claims)
 				members[0].HandleTransfer(&answers.Transfer)
@@ -98,7 +98,7 @@ func TestClaimsQueryListsInterleavedDistantClaimsAndProposalsOnce(t *testing.T) 
 	c := newModelCluster(t, 4, 1)
 	node, request := c.nodes[0], evidence.ClaimsRequest{}
 	readPage := func() int {
-		response := node.ListClaims(request)
+		response := node.ListClaims(request, evidence.MaxClaimsPageLength)
 		request = response.Next
 		return len(response.Claims)
 	}

@@ -51,5 +51,11 @@ func (m *Machine) RequireConsistentTable(t testing.TB) {
 		}
 	}
 	require.Equal(t, expected, actual)
+	derived := make(map[string]string)
+	for key, value := range DeriveIndexes(m.config.Trust, m.config.Table.ScanRange([]byte{0}, []byte{0xff}, false)) {
+		derived[string(key)] = string(value)
+	}
+	delete(derived, string(rune(sequenceIndex)))
+	require.Equal(t, expected, derived)
 	require.Equal(t, totalCount, m.store.entryCount)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -113,7 +114,7 @@ func TestSumsOfOneStatementShareAClaim(t *testing.T) {
 		c.sendGrowingSums(sender, protocol.TypeSkip, 2*sender, 2)
 	}
 	c.runFor(3 * time.Second)
-	claims := c.nodes[0].ListClaims(wire.ClaimsRequest{}).Claims
+	claims := c.nodes[0].ListClaims(wire.ClaimsRequest{}, evidence.MaxClaimsPageLength).Claims
 	require.Len(t, claims, 1)
 	require.Equal(t, 8, claims[0].Signers.CountMembers())
 }

@@ -8,9 +8,13 @@ import (
 )
 
 // ListClaims returns one page of LogClaims, and then of LogStatements merged with LogExcessClaims and LogDistantClaims, oldest first.
-func (m *Machine) ListClaims(request ClaimsRequest) *ClaimsResponse {
-	return m.announcer.listClaims(request)
+// maxLength is at most [MaxClaimsPageLength].
+func (m *Machine) ListClaims(request ClaimsRequest, maxLength int) *ClaimsResponse {
+	return m.announcer.listClaims(request, maxLength)
 }
+
+// GetClaimsEnd returns the request of a reader that has all claims.
+func (m *Machine) GetClaimsEnd() ClaimsRequest { return m.announcer.getClaimsEnd() }
 
 // AnswerClaims returns the statements that conflict with claims, which are unauthenticated.
 // They include announced ones, whose upload the claimant may have missed, or discarded before it had the other half.

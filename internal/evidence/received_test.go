@@ -64,7 +64,7 @@ func TestStoredStatementsWaitForTheirMemberSet(t *testing.T) {
 			c.runFor(time.Second)
 			c.supplyHandovers(node, head)
 			c.runFor(3 * time.Second)
-			require.Len(t, node.ListClaims(evidence.ClaimsRequest{}).Claims, 1)
+			require.Len(t, node.ListClaims(evidence.ClaimsRequest{}, evidence.MaxClaimsPageLength).Claims, 1)
 			c.sendStatement(1, c.buildStatement(protocol.TypePrepare, head.Round, 2), node)
 			c.requireProofs([]int{1})
 		})

@@ -286,10 +286,8 @@ func (s *store) writeEntry(ownerID protocol.MemberID, entryKey []byte, entry *st
 	} else {
 		s.table.PutValue(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence), entryKey)
 	}
-	if entry.state == stateBacklogged {
-		s.table.PutValue(entry.buildStateKey(sequence), codec.Encode(entry.claim))
-	} else if entry.state.isActive() {
-		s.table.PutValue(entry.buildStateKey(sequence), entryKey)
+	if stateValue := entry.buildStateValue(entryKey); stateValue != nil {
+		s.table.PutValue(entry.buildStateKey(sequence), stateValue)
 	}
 	s.table.PutValue(entryKey, codec.Encode(entry))
 }

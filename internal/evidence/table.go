@@ -168,3 +168,15 @@ func (entry *storedEntry) buildStateKey(sequence uint64) []byte {
 		return nil
 	}
 }
+
+// buildStateValue returns the value of the key of buildStateKey, or nil.
+func (entry *storedEntry) buildStateValue(entryKey []byte) []byte {
+	switch {
+	case entry.state.isActive():
+		return entryKey
+	case entry.claim != nil:
+		return codec.Encode(entry.claim)
+	default:
+		return nil
+	}
+}

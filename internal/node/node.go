@@ -126,6 +126,8 @@ type node struct {
 	closers  []func() error
 	// minSetNumber is a member set that took office before this start.
 	minSetNumber uint32
+	// cancelRun ends the context of the steps.
+	cancelRun context.CancelCauseFunc
 }
 
 func newNode(configuration *config.Config, environment Environment) *node {
@@ -139,7 +141,18 @@ func newNode(configuration *config.Config, environment Environment) *node {
 // Run runs the member that configuration describes until ctx ends.
 func Run(ctx context.Context, configuration *config.Config, environment Environment) error {
 	hosttuning.ResetTimerSlack()
-	n := newNode(configuration, environment)
+	for {
+		n := newNode(configuration, environment)
+		var runContext context.Context
+		runContext, n.cancelRun = context.WithCancelCause(ctx)
+		err := n.runNode(runContext)
+		if n.cancelRun(nil); err != nil || ctx.Err() != nil || !errors.Is(context.Cause(runContext), errSignerReturned) {
+			return err
+		}
+	}
+}
+
+func (n *node) runNode(ctx context.Context) error {
 	return n.runSteps(
 		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore, n.trackSetNumber,
 		n.addFileChecks(ctx, n.connectSigner), n.addFileChecks(ctx, n.loadOrAwaitIdentity),

@@ -17,7 +17,7 @@ func (n *node) answerQuery(callerHost string, encoded []byte) []byte {
 	}
 	switch request := request.(type) {
 	case *wire.ClaimsRequest:
-		return n.services.evidence.AnswerClaimsRequest(*request)
+		return n.services.evidence.AnswerClaimsRequest(callerHost, *request)
 	case *wire.NodesRequest:
 		if n.services.failover == nil {
 			return codec.Encode(&wire.NodesResponse{Member: n.identity.ID, HasLinks: true, HasSigner: true})

@@ -2,7 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"sync"
+	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/node/failover"
@@ -10,7 +14,7 @@ import (
 	"laketon.example/laketon/internal/signer/remote"
 )
 
-// connectSigner returns once the signer, if the node has one, has listed its keys. Without them the node can open no link.
+// connectSigner returns once the node has the keys of its signer, if it has one. Without the signer the node can open no link.
 func (n *node) connectSigner(ctx context.Context) error {
 	if n.config.Signer == nil {
 		return nil
@@ -33,15 +37,55 @@ func (n *node) connectSigner(ctx context.Context) error {
 		return nil
 	})
 	n.signerClient = client
-	n.identity.UseRemoteKeys(client.Client)
-	for n.identity.LoadKeys() != nil {
+	return n.awaitSignerKeys(ctx)
+}
+
+const (
+	// signerKeysFileName, in the data directory, holds the public keys that the signer listed at the latest start.
+	signerKeysFileName = "signer-keys"
+	// A former member's node waits for its signer for leaverSignerTimeout, and then looks for it at that interval.
+	leaverSignerTimeout = 2 * time.Second
+)
+
+// errSignerReturned ends a node that has started without its signer, whose keys may have changed since.
+var errSignerReturned = errors.New("the signer has returned")
+
+// awaitSignerKeys lets only the node of a former member start without its signer. That opens no link, and may hold the only half of a conflict.
+func (n *node) awaitSignerKeys(ctx context.Context) error {
+	client, path := n.signerClient, filepath.Join(n.config.DataDirectory, signerKeysFileName)
+	timeout := time.NewTimer(leaverSignerTimeout)
+	defer timeout.Stop()
+	for {
+		if identities, err := client.ListIdentities(); err == nil {
+			if err := n.stateFiles.WriteUnsyncedFile(path, remote.EncodeIdentities(identities), 0o600); err != nil {
+				n.logger.Warn("could not store the signer's public keys; after a removal, this node would not start without its signer", "error", err)
+			}
+		}
+		if n.identity.UseRemoteKeys(client.ListIdentities); n.identity.LoadKeys() == nil {
+			return nil
+		}
 		select {
 		case <-ctx.Done():
 			return errStopped
 		case <-client.Changed:
+		case <-timeout.C:
+			stored, err := os.ReadFile(path)
+			n.identity.UseRemoteKeys(func() ([]*remote.Identity, error) { return client.DecodeIdentities(stored) })
+			if err == nil && n.identity.LoadKeys() == nil && n.identity.HasLeft() {
+				n.logger.Warn("the signer is unreachable; this former member's node starts without it, and uploads its evidence unsigned")
+				go n.restartWithSigner(ctx)
+				return nil
+			}
 		}
 	}
-	return nil
+}
+
+func (n *node) restartWithSigner(ctx context.Context) {
+	for channels.WaitForDelay(ctx, leaverSignerTimeout) {
+		if _, err := n.signerClient.ListIdentities(); err == nil {
+			n.cancelRun(errSignerReturned)
+		}
+	}
 }
 
 func (n *node) createSigningBackend() {

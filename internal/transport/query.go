@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/fairshare"
-	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -33,7 +32,8 @@ const (
 // each of a member's wire.MaxNodeCount nodes sends up to 100 a second, and a member receives as many as it sends.
 const nodesQueriesPerSecond = 512
 
-var encodedNodesRequest = codec.Encode(new(wire.NodesRequest))
+// claimsQueriesPerSecond is the separate limit for a [wire.ClaimsRequest]. Each recent leaver and each standby sends one in 3 s.
+const claimsQueriesPerSecond = 512
 
 // QueryHandler returns the response to request, which came from the IP address callerHost.
 type QueryHandler func(callerHost string, request []byte) []byte
@@ -95,17 +95,30 @@ func ServeQueries(ctx context.Context, listener net.Listener, maxAnonymousCount 
 
 // queryServer answers queries at a bounded rate. answer and handleUpload may be nil.
 type queryServer struct {
-	networkID    [32]byte
-	answer       QueryHandler
-	handleUpload func(body []byte) bool
-	limiter      *fairshare.RateLimiter
-	nodesLimiter *fairshare.RateLimiter
+	networkID                   [32]byte
+	answer                      QueryHandler
+	handleUpload                func(body []byte) bool
+	limiter                     *fairshare.RateLimiter
+	nodesLimiter, claimsLimiter *fairshare.RateLimiter
 }
 
 func newQueryServer(networkID [32]byte, answer QueryHandler, handleUpload func([]byte) bool) *queryServer {
 	return &queryServer{
 		networkID, answer, handleUpload,
 		fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond), fairshare.NewRateLimiter(nodesQueriesPerSecond, nodesQueriesPerSecond),
+		fairshare.NewRateLimiter(claimsQueriesPerSecond, claimsQueriesPerSecond),
+	}
+}
+
+func (s *queryServer) selectLimiter(request []byte) *fairshare.RateLimiter {
+	decoded, _ := wire.DecodeQuery(request) // Any other request has the common limit.
+	switch decoded.(type) {
+	case *wire.NodesRequest:
+		return s.nodesLimiter
+	case *wire.ClaimsRequest:
+		return s.claimsLimiter
+	default:
+		return s.limiter
 	}
 }
 
@@ -117,8 +130,8 @@ func (s *queryServer) answerQuery(connection net.Conn, body []byte) error {
 	}
 	caller := fairshare.ParseCaller(connection.RemoteAddr().String())
 	limiter := s.limiter
-	if !isUpload && bytes.Equal(request[1:1+request[0]], encodedNodesRequest) {
-		limiter = s.nodesLimiter
+	if !isUpload {
+		limiter = s.selectLimiter(request[1 : 1+request[0]])
 	}
 	switch {
 	case !limiter.AdmitRequest(caller) || connection.SetDeadline(time.Now().Add(queryTimeout)) != nil:

@@ -73,11 +73,11 @@ func NewIdentity(configuration *config.Config, trust *protocol.TrustStore) *Iden
 	return &Identity{config: configuration, trust: trust}
 }
 
-// UseRemoteKeys makes loadKeys list the keys of the signer of client.
-func (own *Identity) UseRemoteKeys(client *remote.Client) {
+// UseRemoteKeys makes LoadKeys call listIdentities for the keys of the signer.
+func (own *Identity) UseRemoteKeys(listIdentities func() ([]*remote.Identity, error)) {
 	own.Source = "the key_file of the signer at " + own.config.Signer.Address
 	own.readKeys = func() (keys []Keys, err error) {
-		identities, err := client.ListIdentities()
+		identities, err := listIdentities()
 		for _, generation := range identities {
 			keys = append(keys, generation)
 		}
@@ -212,6 +212,13 @@ func (own *Identity) FindMember() error {
 	}
 	return fmt.Errorf("%w in %s: build the genesis %s with this firm's %s, or set join = true if the firm joins a running network",
 		ErrNotMember, own.Source, own.config.GenesisFile, config.MemberFileName)
+}
+
+// HasLeft reports whether the loaded keys are those of a member that the latest member set lacks.
+func (own *Identity) HasLeft() bool {
+	found := NewIdentity(own.config, own.trust)
+	found.generations.Store(own.generations.Load())
+	return found.findSelfInTrustStore(0) && own.trust.GetLatestVerifier().MemberSet.FindMember(found.ID) == nil
 }
 
 func (own *Identity) GetNewestKeys() Keys {

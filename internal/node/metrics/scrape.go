@@ -131,7 +131,7 @@ func (metrics *Collector) collectEvidence(samples scrape) {
 	samples.addGauge("laketon_evidence_table_bytes", "Bytes in use in the evidence table.", float64(statistics.UsedSize))
 	samples.addGauge("laketon_evidence_table_limit_bytes", "Bytes that evidence_max_bytes allows the evidence table to use.", float64(statistics.LimitSize))
 	samples.addCounter("laketon_evidence_early_evictions_total", "Entries under a day old that a full quota has displaced.", uint64(statistics.EarlyEvictionCount))
-	samples.addCounter("laketon_evidence_table_resets_total", "Damaged evidence tables that were replaced by empty ones.", uint64(statistics.DamageCount))
+	samples.addCounter("laketon_evidence_table_resets_total", "Damaged evidence tables that were rebuilt from their intact entries.", uint64(statistics.DamageCount))
 	samples.addCounter("laketon_evidence_checks_total", "Signature checks for evidence.", uint64(statistics.CheckCount))
 	samples.addCounter("laketon_evidence_sent_frames_total", "Frames sent on the evidence lane.", uint64(statistics.FrameCount))
 	samples.addCounter("laketon_evidence_sent_bytes_total", "Bytes sent on the evidence lane.", uint64(statistics.ByteCount))

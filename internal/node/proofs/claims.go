@@ -2,12 +2,14 @@ package proofs
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"net"
 	"time"
 
 	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
@@ -18,12 +20,9 @@ const (
 	claimsQueryTimeout = 2 * time.Second
 	// baseClaimsInterval limits the backoff for a member that is unreachable or has no new claims.
 	baseClaimsInterval = 3 * time.Second
-	// claimsIntervalPerLeaver keeps all departed members together within a quarter of a node's rate of queries.
-	claimsIntervalPerLeaver = 500 * time.Millisecond
+	// Each second, fullPageRate queries get a whole page of claims, and the others up to shortPageLength.
+	fullPageRate, shortPageLength = 8, 64
 )
-
-// errClaimsQueryRefused results from a node's rate limit, or from a release without that query.
-var errClaimsQueryRefused = errors.New("claims query was refused")
 
 // claimsCursor is the position in one member's claims. It is valid only while generation equals Service.claimsGeneration.
 type claimsCursor struct {
@@ -44,36 +43,24 @@ func callMachine[T any](ctx context.Context, service *Service, call func(*eviden
 	}
 }
 
-// AnswerClaimsRequest returns nil after claimsQueryTimeout.
-func (service *Service) AnswerClaimsRequest(request evidence.ClaimsRequest) []byte {
+// AnswerClaimsRequest returns nil after claimsQueryTimeout. A caller that has all claims costs the machine nothing.
+func (service *Service) AnswerClaimsRequest(callerHost string, request evidence.ClaimsRequest) []byte {
+	if request == service.statistics.Load().claimsEnd {
+		return codec.Encode(&evidence.ClaimsResponse{Next: request})
+	}
+	maxLength := shortPageLength
+	if service.fullPageLimiter.AdmitRequest(fairshare.ParseCaller(net.JoinHostPort(callerHost, "0"))) {
+		maxLength = evidence.MaxClaimsPageLength
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), claimsQueryTimeout)
 	defer cancel()
-	response, err := callMachine(ctx, service, func(machine *evidence.Machine) *evidence.ClaimsResponse { return machine.ListClaims(request) })
+	response, err := callMachine(ctx, service, func(machine *evidence.Machine) *evidence.ClaimsResponse {
+		return machine.ListClaims(request, maxLength)
+	})
 	if err != nil {
 		return nil
 	}
 	return codec.Encode(response)
-}
-
-// computeClaimsBackoff doubles interval up to maxInterval, or up to maxTransferInterval if err is a refused query.
-func computeClaimsBackoff(interval, maxInterval time.Duration, err error) time.Duration {
-	if errors.Is(err, errClaimsQueryRefused) {
-		maxInterval = maxTransferInterval
-	}
-	return backoff.DoubleDelay(interval, 0, min(maxInterval, maxTransferInterval))
-}
-
-// countRecentLeavers counts the members that left at a handover within protocol.RetentionTime before nowUnixMillis.
-func countRecentLeavers(trust *protocol.TrustStore, nowUnixMillis int64) int {
-	latest := trust.GetLatestVerifier().MemberSet
-	number := latest.Number
-	for ; number > 0; number-- {
-		if handover := trust.GetHandover(number); handover == nil || nowUnixMillis-handover.Certificate.Header.TimeUnixMillis > protocol.RetentionTime.Milliseconds() {
-			break
-		}
-	}
-	first := trust.GetVerifier(number).MemberSet
-	return int(latest.NextMemberID-first.NextMemberID) + len(first.Members) - len(latest.Members)
 }
 
 // runClaimAnswers answers the claims of member id until ctx ends. It backs off while that member has no new ones.
@@ -88,8 +75,7 @@ func (sender *uploader) runClaimAnswers(ctx context.Context, id protocol.MemberI
 		if isReachable = err == nil; isReachable && next != cursor {
 			cursor, interval = next, minTransferInterval
 		} else {
-			leaverCount := countRecentLeavers(sender.service.config.Trust, sender.service.config.Clock.ReadInstant().GetUnixMillis())
-			interval = computeClaimsBackoff(interval, max(baseClaimsInterval, time.Duration(leaverCount)*claimsIntervalPerLeaver), err)
+			interval = backoff.DoubleDelay(interval, 0, baseClaimsInterval)
 		}
 	}
 }
@@ -105,7 +91,7 @@ func (sender *uploader) answerClaims(ctx context.Context, address string, cursor
 	}
 	var response evidence.ClaimsResponse
 	if err := codec.Decode(encoded, &response); err != nil {
-		return next, errors.Join(errClaimsQueryRefused, err)
+		return next, fmt.Errorf("claims query to %s was refused: %w", address, err)
 	}
 	return claimsCursor{response.Next, cursor.generation}, sender.uploadAnswers(ctx, address, response.Claims)
 }

@@ -33,15 +33,6 @@ func TestDepartedMemberRetriesClaimsQueryWithinThreeSeconds(t *testing.T) {
 	})
 }
 
-func TestOnlyLeaversOfTheLastDayLengthenClaimsInterval(t *testing.T) {
-	parameters := protocol.GetDefaultParameters()
-	parameters.EpochLength = 4
-	network := testnet.New(7, 1, parameters)
-	network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{5, 6}}, nil)
-	require.Equal(t, 2, countRecentLeavers(network.Trust, testnet.StartTimeUnixMillis+time.Hour.Milliseconds()))
-	require.Zero(t, countRecentLeavers(network.Trust, testnet.StartTimeUnixMillis+2*protocol.RetentionTime.Milliseconds()))
-}
-
 func TestStandbyQueriesAllClaimsAfterAGap(t *testing.T) {
 	t.Parallel()
 	const lastSequence = 2
@@ -67,7 +58,7 @@ func TestStandbyQueriesClaimsOfDepartedMember(t *testing.T) {
 	service, _ := newIdleService(t)
 	parameters := protocol.GetDefaultParameters()
 	parameters.EpochLength = 4
-	network := testnet.New(7, 1, parameters)
+	network := testnet.New(30, 1, parameters)
 	network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{6}}, nil)
 	service.config.Trust = network.Trust
 	for handoverAge, expectedCount := range map[time.Duration]int{time.Hour: 10, 2 * protocol.RetentionTime: 0} {

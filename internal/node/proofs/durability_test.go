@@ -101,3 +101,26 @@ func TestNodeThatCannotStoreAProofIsNotVoting(t *testing.T) {
 	require.NoError(t, service.writer.saveFindings())
 	requireStatus(fault{})
 }
+
+func TestEngineGetsNoProofThatItsCopyLacksAlsoAfterARestart(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	config := buildConfig(t, network.Trust)
+	copyPath := config.VoteLogFile + evidencelog.ProofCopySuffix
+	// A rename of a file over a directory fails, also as root.
+	require.NoError(t, os.Mkdir(copyPath, 0o700))
+	first, err := New(config)
+	require.NoError(t, err)
+	first.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
+	first.advanceMachine()
+	require.Error(t, first.writer.saveFindings())
+	first.advanceMachine()
+	require.Error(t, first.Close())
+	second := newService(t, config)
+	require.Len(t, second.machine.ListProofs(), 1)
+	require.Zero(t, config.Engine.Inbox.CountEvents())
+
+	require.NoError(t, os.Remove(copyPath))
+	require.NoError(t, second.writer.saveFindings())
+	second.advanceMachine()
+	require.Equal(t, 1, config.Engine.Inbox.CountEvents())
+}

@@ -28,6 +28,7 @@ type findingsWriter struct {
 	dataDirectory string
 	stateFiles    *statefile.Monitor
 	logger        *slog.Logger
+	trust         *protocol.TrustStore
 	// proofCopy is the second file of the proofs, outside dataDirectory.
 	proofCopy *evidencelog.ProofCopy
 	// changed wakes runSaves, which signals saved after each replacement of the file.
@@ -37,7 +38,7 @@ type findingsWriter struct {
 	urgent chan struct{}
 	// saveMutex orders the replacements of the file, and guards copyRetry.
 	saveMutex sync.Mutex
-	// copyRetry is nil unless the latest write of proofCopy has failed. It signals changed.
+	// copyRetry is nil unless the latest write of proofCopy was incomplete. It signals changed.
 	copyRetry *time.Timer
 
 	mutex    sync.Mutex
@@ -46,14 +47,14 @@ type findingsWriter struct {
 	// isFailing is set if the latest replacement of the file failed. saveStartedAt is zero unless one is in progress.
 	isFailing     bool
 	saveStartedAt time.Time
-	// durable holds the proofs in the file. It is replaced, and never modified.
+	// durable holds the proofs in both files. It is replaced, and never modified.
 	durable map[*protocol.Evidence]bool
 }
 
 // newFindingsWriter returns a writer that signals saved whenever further proofs may have become durable.
 func newFindingsWriter(config *Config, saved chan<- struct{}) *findingsWriter {
 	return &findingsWriter{
-		dataDirectory: config.DataDirectory, stateFiles: config.StateFiles, logger: config.Logger, changed: make(chan struct{}, 1), urgent: make(chan struct{}, 1), saved: saved,
+		dataDirectory: config.DataDirectory, stateFiles: config.StateFiles, logger: config.Logger, trust: config.Trust, changed: make(chan struct{}, 1), urgent: make(chan struct{}, 1), saved: saved,
 		proofCopy: &evidencelog.ProofCopy{StateFiles: config.StateFiles, Path: config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: config.Trust.GetLatestVerifier().NetworkID},
 	}
 }
@@ -74,22 +75,26 @@ func (writer *findingsWriter) loadFindings() (evidencelog.Findings, error) {
 	return writer.findings, err
 }
 
-// mergeProofCopy adds the proofs that only the copy holds, and schedules a replacement of both files if they differ.
+// mergeProofCopy adds the proofs that only the copy holds, and gives the copy the others and its reserve.
 func (writer *findingsWriter) mergeProofCopy() {
 	copied, err := writer.proofCopy.LoadProofs()
 	if err != nil {
-		writer.logger.Warn("the copy of the proofs is unreadable; this node replaces it", "error", err)
+		writer.logger.Warn("the copy of the proofs is damaged or unreadable; this node replaces it", "error", err)
 	}
-	isStored := make(map[string]bool)
+	stored, isCopied := make(map[string]*protocol.Evidence), make(map[*protocol.Evidence]bool)
 	for _, proof := range writer.findings.Proofs {
-		isStored[string(codec.Encode(&proof))] = true
+		stored[string(codec.Encode(&proof))] = proof.Evidence
 	}
 	for _, proof := range copied {
-		if !isStored[string(codec.Encode(&proof))] {
+		if held := stored[string(codec.Encode(&proof))]; held != nil {
+			isCopied[held] = true
+		} else {
 			writer.findings.Proofs, writer.isDirty = append(writer.findings.Proofs, proof), true
 		}
 	}
-	writer.isDirty = writer.isDirty || err != nil || len(copied) != len(writer.findings.Proofs)
+	if writer.saveProofCopy(writer.findings.Proofs) != nil {
+		writer.durable, writer.isDirty = isCopied, true
+	}
 }
 
 func buildProofSet(proofs []evidence.Proof) map[*protocol.Evidence]bool {
@@ -166,18 +171,19 @@ func (writer *findingsWriter) waitUntilDue(ctx context.Context, dueAt time.Time)
 	}
 }
 
-// saveProofCopy needs saveMutex. It schedules a retry instead of returning an error: the vote
-// log needs neither a writable directory nor free space, so their lack must stop no conviction.
-func (writer *findingsWriter) saveProofCopy(proofs []evidence.Proof) {
-	switch err := writer.proofCopy.SaveProofs(proofs); {
-	case err == nil:
+// saveProofCopy needs saveMutex, unless no goroutine has started. It schedules a retry until the copy also has its reserve.
+func (writer *findingsWriter) saveProofCopy(proofs []evidence.Proof) error {
+	isComplete, err := writer.proofCopy.SaveProofs(proofs, writer.trust.GetLatestVerifier().GetMemberCount())
+	switch {
+	case isComplete:
 		writer.copyRetry = nil
 	case writer.copyRetry == nil:
-		writer.logger.Warn("could not write the copy of the proofs; this node retries until it succeeds", "error", err)
+		writer.logger.Warn("could not replace the copy of the proofs; this node retries until it succeeds, and convicts nobody on a proof that does not fit", "path", writer.proofCopy.Path)
 		writer.copyRetry = time.AfterFunc(syncInterval, func() { channels.SendSignal(writer.changed) })
 	default:
 		writer.copyRetry.Reset(syncInterval)
 	}
+	return err
 }
 
 // saveFindings replaces the file and its copy if they are out of date.
@@ -192,12 +198,11 @@ func (writer *findingsWriter) saveFindings() error {
 	writer.mutex.Unlock()
 	if !isDirty {
 		if writer.copyRetry != nil {
-			writer.saveProofCopy(findings.Proofs)
+			return writer.saveProofCopy(findings.Proofs)
 		}
 		return nil
 	}
-	err := evidencelog.SaveFindings(writer.stateFiles, writer.dataDirectory, findings)
-	writer.saveProofCopy(findings.Proofs)
+	err := errors.Join(evidencelog.SaveFindings(writer.stateFiles, writer.dataDirectory, findings), writer.saveProofCopy(findings.Proofs))
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.isFailing, writer.saveStartedAt = err != nil, (time.Time{}); err != nil {

@@ -25,13 +25,14 @@ func TestFailedWriteOfProofCopyIsRetried(t *testing.T) {
 		go writer.runSaves(t.Context())
 		writer.queueProofs(proofs)
 		time.Sleep(5 * syncInterval / 2)
-		require.Len(t, writer.getDurableProofs(), 1, "the failure must not withhold the proof")
+		require.Empty(t, writer.getDurableProofs(), "a conviction must wait for the copy")
 
 		require.NoError(t, os.Remove(writer.proofCopy.Path))
 		time.Sleep(syncInterval)
 		copied, err := writer.proofCopy.LoadProofs()
 		require.NoError(t, err)
 		require.Equal(t, proofs, copied)
+		require.Len(t, writer.getDurableProofs(), 1)
 
 		require.NoError(t, os.Remove(writer.proofCopy.Path))
 		time.Sleep(5 * syncInterval)

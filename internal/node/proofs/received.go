@@ -17,7 +17,10 @@ import (
 const (
 	// minWriteInterval lets the messages of a burst share a write. The first one waits for nothing.
 	minWriteInterval = 2 * time.Millisecond
-	// syncInterval is the delay from a write or a change to the start of its sync. The disk also holds the vote log.
+	// minSyncInterval separates a sync of the log from the previous one, unless the node has acted on a statement. It exceeds
+	// the default period, so a healthy slot has no further sync on the disk that also holds the vote log.
+	minSyncInterval = 625 * time.Millisecond
+	// syncInterval separates two commits of the table, and the retries of any failed write.
 	syncInterval = 2 * time.Second
 )
 
@@ -30,7 +33,7 @@ type receivedWriter struct {
 	logger *slog.Logger
 	quota  *admission.Quota
 	wake   chan struct{}
-	// syncRequested starts a sync without syncInterval.
+	// syncRequested starts a sync without minSyncInterval.
 	syncRequested chan struct{}
 	// lastSequence is the highest that was written.
 	lastSequence uint64
@@ -113,9 +116,9 @@ func (writer *receivedWriter) syncLog() error {
 
 func (writer *receivedWriter) runWrites(ctx context.Context) {
 	// One timer is reused, because each abandoned one would still wake the process.
-	syncTimer, isSyncScheduled := time.NewTimer(syncInterval), true
+	syncTimer, isSyncScheduled := time.NewTimer(minSyncInterval), true
 	defer syncTimer.Stop()
-	var writtenAt time.Time
+	var writtenAt, syncedAt time.Time
 	failures := failureLog{logger: writer.logger, message: "write of received statements failed; this node keeps them in memory"}
 	for wake, syncRequested := writer.wake, writer.syncRequested; ; {
 		isSyncDue := true
@@ -131,18 +134,20 @@ func (writer *receivedWriter) runWrites(ctx context.Context) {
 		err := writer.writeQueued()
 		if writtenAt = time.Now(); isSyncDue {
 			syncTimer.Stop()
+			syncedAt = writtenAt
 			err, isSyncScheduled = errors.Join(err, writer.syncLog()), false
 			failures.reportResult(err)
 			wake, syncRequested = writer.wake, writer.syncRequested
 		}
 		// Each retry encodes all queued messages again, so only the timer repeats it.
+		syncDelay := minSyncInterval - time.Since(syncedAt)
 		if err != nil {
-			wake, syncRequested = nil, nil
+			wake, syncRequested, syncDelay = nil, nil, syncInterval
 			writer.hasUnlogged.Store(true)
 		}
 		if !isSyncScheduled && (!isSyncDue || err != nil) {
 			isSyncScheduled = true
-			syncTimer.Reset(syncInterval)
+			syncTimer.Reset(syncDelay)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package proofs
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -26,72 +26,80 @@ func newLeaverSender(t *testing.T) (*uploader, *testnet.Network) {
 	_, network := testnet.New(6, 1, parameters).HandOver(testnet.Edit{Leaving: []protocol.MemberID{4, 5}}, nil)
 	trust, err := protocol.RestoreTrustStore(network.Trust.GetGenesis(), network.Trust.ListHandovers())
 	require.NoError(t, err)
-	return &uploader{service: &Service{config: Config{Trust: trust, Self: 4}}, rotatedAddresses: newRotatedAddressBook(trust)}, network
+	return &uploader{service: &Service{config: Config{Trust: trust, Self: 4}}, rotatedAddresses: newRotatedAddressBook(trust, getKnownAddress)}, network
 }
 
-// adoptHandover gives sender the handover of network for edit, and returns the next network and the sender's receivers.
-func adoptHandover(t *testing.T, sender *uploader, network *testnet.Network, edit testnet.Edit) (*testnet.Network, []protocol.MemberID) {
+// adoptHandover lets source give sender the handover of network for edit, and joinerAddress for each joiner. It returns the next network.
+func adoptHandover(t *testing.T, sender *uploader, source protocol.MemberID, network *testnet.Network, edit testnet.Edit, joinerAddress string) *testnet.Network {
 	_, next := network.HandOver(edit, nil)
-	require.NoError(t, sender.rotatedAddresses.adoptDirectory(&wire.Directory{Handovers: []protocol.Handover{*next.Trust.GetHandover(next.Verifier.MemberSet.Number)}}))
-	return next, sender.listReceivers(sender.service.config.Trust.GetLatestVerifier().MemberSet)
+	directory := &wire.Directory{Handovers: []protocol.Handover{*next.Trust.GetHandover(next.Verifier.MemberSet.Number)}}
+	for index, member := range next.Verifier.MemberSet.Members {
+		if member.ID >= network.Verifier.MemberSet.NextMemberID {
+			directory.Addresses = append(directory.Addresses, wire.MemberAddress{Member: member.ID, Record: next.Keys[index].SignAddress(joinerAddress, 1)})
+		}
+	}
+	require.NoError(t, sender.rotatedAddresses.adoptDirectory(source, directory))
+	return next
+}
+
+// requireReceivers requires the members of the leaver's last set and the other leaver, and laterAddresses.
+func requireReceivers(t *testing.T, sender *uploader, laterAddresses ...string) {
+	t.Helper()
+	actual := listAddresses(sender.rotatedAddresses, sender.listReceivers(sender.service.config.Trust.GetLatestVerifier().MemberSet))
+	require.ElementsMatch(t, append(laterAddresses, "member-0", "member-1", "member-2", "member-3", "member-5"), slices.DeleteFunc(actual, func(address string) bool { return address == "" }))
 }
 
 func TestLaterHandoversAddReceiversAndRemoveNone(t *testing.T) {
 	sender, network := newLeaverSender(t)
-	network, receivers := adoptHandover(t, sender, network, testnet.Edit{JoinCount: 1, Rotating: []protocol.MemberID{1}})
-	require.ElementsMatch(t, []protocol.MemberID{0, 1, 2, 3, 5, 6}, receivers)
-	record := network.Keys[4].SignAddress("joiner.example:1", 1)
-	require.NoError(t, sender.rotatedAddresses.adoptDirectory(&wire.Directory{Addresses: []wire.MemberAddress{{Member: 6, Record: record}}}))
-	require.Equal(t, record.Address, sender.rotatedAddresses.findAddress(6))
-
-	network, _ = adoptHandover(t, sender, network, testnet.Edit{Leaving: []protocol.MemberID{0}, Rotating: []protocol.MemberID{6}})
-	_, receivers = adoptHandover(t, sender, network, testnet.Edit{JoinCount: 1, Leaving: []protocol.MemberID{6}})
-	require.ElementsMatch(t, []protocol.MemberID{0, 1, 2, 3, 5, 6, 7}, receivers)
+	network = adoptHandover(t, sender, 0, network, testnet.Edit{JoinCount: 1, Rotating: []protocol.MemberID{1}}, "first.example:1")
+	requireReceivers(t, sender, "first.example:1")
+	// The joiner continues the branch of its introducer.
+	network = adoptHandover(t, sender, firstLaterReceiverID, network, testnet.Edit{Leaving: []protocol.MemberID{0}, Rotating: []protocol.MemberID{6}}, "")
+	adoptHandover(t, sender, firstLaterReceiverID, network, testnet.Edit{JoinCount: 1, Leaving: []protocol.MemberID{6}}, "second.example:1")
+	requireReceivers(t, sender, "first.example:1", "second.example:1")
 
 	_, err := sender.service.config.Trust.AddHandover(network.Trust.GetHandover(2))
 	require.NoError(t, err)
-	require.ElementsMatch(t, []protocol.MemberID{0, 1, 2, 3, 6, 7}, sender.listReceivers(sender.service.config.Trust.GetLatestVerifier().MemberSet), "no receiver is listed twice")
+	require.Equal(t, []string{"second.example:1"}, listAddresses(sender.rotatedAddresses, sender.rotatedAddresses.listLaterReceivers()), "no receiver is listed twice")
 }
 
 func TestLaterJoinersAreBounded(t *testing.T) {
 	sender, network := newLeaverSender(t)
-	sender.rotatedAddresses.joinerIDs = make([]protocol.MemberID, maxLaterJoinerCount-1)
-	_, receivers := adoptHandover(t, sender, network, testnet.Edit{JoinCount: 2})
-	require.ElementsMatch(t, []protocol.MemberID{0, 1, 2, 3, 5, 6}, receivers)
+	book := sender.rotatedAddresses
+	book.receivers, book.introducedCounts[0] = make([]laterReceiver, maxLaterJoinerCount-1), maxLaterJoinerCount-1
+	for index := range book.receivers {
+		book.receivers[index].Member = 100
+	}
+	adoptHandover(t, sender, 0, network, testnet.Edit{JoinCount: 2}, "forged.example:1")
+	requireReceivers(t, sender, "forged.example:1")
+	_, network = newLeaverSender(t)
+	adoptHandover(t, sender, 1, network, testnet.Edit{JoinCount: 2}, "real.example:1")
+	requireReceivers(t, sender, "forged.example:1", "real.example:1")
 }
 
-// Expected failure: the leaver verifies the first successor of its last member set that it receives, and no other.
-func TestKnownIssueForgedHandoverHidesJoinerFromLeaver(t *testing.T) {
-	listReceivers := func(isForged bool) []protocol.MemberID {
-		sender, network := newLeaverSender(t)
-		if isForged {
-			_, forger := newLeaverSender(t)
-			adoptHandover(t, sender, forger, testnet.Edit{Rotating: []protocol.MemberID{1}})
-		}
-		_, receivers := adoptHandover(t, sender, network, testnet.Edit{JoinCount: 1})
-		require.Subset(t, receivers, []protocol.MemberID{0, 1, 2, 3, 5})
-		return receivers
-	}
-	require.Contains(t, listReceivers(false), protocol.MemberID(6), "control: no handover is forged")
-	knownissue.RequireReproduced(t, len(listReceivers(true)) == 5)
+func TestForgedHandoverHidesNoJoinerFromLeaver(t *testing.T) {
+	sender, network := newLeaverSender(t)
+	_, forger := newLeaverSender(t)
+	adoptHandover(t, sender, 1, forger, testnet.Edit{Rotating: []protocol.MemberID{1}}, "")
+	adoptHandover(t, sender, 0, network, testnet.Edit{JoinCount: 1}, "real.example:1")
+	requireReceivers(t, sender, "real.example:1")
 }
 
 func TestDepartedMemberQueriesLaterJoinerDuringUploadBackoff(t *testing.T) {
 	sender, network := newLeaverSender(t)
 	service, _ := newIdleService(t)
 	sender.service.config.Clock = service.config.Clock
-	_, next := network.HandOver(testnet.Edit{JoinCount: 1}, nil)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		var isQueried atomic.Bool
 		sender.getAddress = func(id protocol.MemberID) string {
-			isQueried.CompareAndSwap(false, id == 6)
+			isQueried.CompareAndSwap(false, id == firstLaterReceiverID)
 			return ""
 		}
 		go sender.runClaimReaders(ctx)
 		time.Sleep(5 * time.Minute)
-		require.NoError(t, sender.rotatedAddresses.adoptDirectory(&wire.Directory{Handovers: []protocol.Handover{*next.Trust.GetHandover(2)}}))
+		adoptHandover(t, sender, 0, network, testnet.Edit{JoinCount: 1}, "joiner.example:1")
 		time.Sleep(baseClaimsInterval)
 		require.True(t, isQueried.Load())
 	})

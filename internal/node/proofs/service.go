@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/node/core"
@@ -115,6 +116,8 @@ type Service struct {
 	uploads      chan *upload
 	uploadStates uploadStates
 	departed     chan struct{}
+	// fullPageLimiter admits the claims queries that may get a whole page.
+	fullPageLimiter *fairshare.RateLimiter
 	// claimsGeneration increases whenever a node without links must compare all claims again.
 	claimsGeneration atomic.Uint64
 	// reviewedSetNumber is that of the latest member set whose reinstatements config.Accused reflects.
@@ -133,8 +136,8 @@ func New(config Config) (*Service, error) {
 		wake: make(chan struct{}, 1), urgentWake: urgentWake, expiry: make(chan struct{}, 1),
 		inbox:   inbox{openRequestCounts: make(map[protocol.MemberID]int), reads: readControl{admission: config.Admission, waitingCounts: make(map[protocol.MemberID]int)}},
 		waiting: waitingInput{throttledSizes: make(map[protocol.MemberID]int)}, nextWarningAt: make(map[senderWarning]time.Duration),
-		commits: committer{results: make(chan error, 1), failures: failureLog{logger: config.Logger, message: "evidence write failed; this node keeps it in memory"}},
-		uploads: make(chan *upload, maxQueuedTransferCount), departed: make(chan struct{}, 1),
+		commits: committer{results: make(chan error, 1), repairs: make(chan error, 1), failures: failureLog{logger: config.Logger, message: "evidence write failed; this node keeps it in memory"}},
+		uploads: make(chan *upload, maxQueuedTransferCount), departed: make(chan struct{}, 1), fullPageLimiter: fairshare.NewRateLimiter(fullPageRate, fullPageRate),
 	}
 	service.uploader = newUploader(service)
 	if service.timer, err = hosttuning.NewWakeTimer(service.expiry); err != nil {
@@ -388,7 +391,7 @@ func (service *Service) advanceMachine() time.Duration {
 		service.config.Engine.ReportFork(&fork.First, &fork.Second)
 	}
 	service.advanceCommits()
-	service.statistics.Store(&Statistics{Statistics: service.machine.GetStatistics(), Usage: service.table.GetUsage(), DamageCount: service.damageCount})
+	service.statistics.Store(&Statistics{Statistics: service.machine.GetStatistics(), Usage: service.table.GetUsage(), DamageCount: service.damageCount, claimsEnd: service.machine.GetClaimsEnd()})
 	if hasMoreInput {
 		return 0
 	}
@@ -410,10 +413,12 @@ func (service *Service) storeRemainder() error {
 type Statistics struct {
 	evidence.Statistics
 	evidencetable.Usage
-	// DamageCount counts the tables that were replaced by empty ones.
+	// DamageCount counts the tables that were repaired.
 	DamageCount   int
 	AccusedCount  int
 	IsSelfAccused bool
+
+	claimsEnd evidence.ClaimsRequest
 }
 
 // GetStatistics returns the figures of the latest pass.

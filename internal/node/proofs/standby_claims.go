@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
@@ -38,7 +38,7 @@ type claimQueue struct {
 }
 
 // standbyClaims answers the claims that the holder of the lease has read. It queries a claimant
-// only after a gap, because regular queries by all standbys would exceed a node's rate limit.
+// only after a gap, which spares each node the regular queries of all standbys.
 // Its maps belong to the goroutine that calls adoptClaims.
 type standbyClaims struct {
 	sender     *uploader
@@ -107,13 +107,12 @@ func (standby *standbyClaims) startLeaverQueries(ctx context.Context) {
 	}
 }
 
-// runLeaverQueries reads one page of claims in each interval, which keeps a standby of every member within a quarter of the leaver's rate of queries.
+// runLeaverQueries reads one page of claims in each baseClaimsInterval.
 func (standby *standbyClaims) runLeaverQueries(ctx context.Context, id protocol.MemberID) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.RetentionTime)
 	defer cancel()
-	interval := time.Duration(standby.sender.service.config.Trust.GetLatestVerifier().GetMemberCount()) * claimsIntervalPerLeaver
 	var cursor claimsCursor
-	for delay := rand.N(interval); channels.WaitForDelay(ctx, delay); delay = interval {
+	for delay := rand.N(baseClaimsInterval); channels.WaitForDelay(ctx, delay); delay = baseClaimsInterval {
 		if standby.hasLinks.Load() {
 			continue
 		}
@@ -161,10 +160,9 @@ func (standby *standbyClaims) retryWithoutLinks(ctx context.Context, claimant cl
 		if address == "" {
 			address = standby.sender.getAddress(claimant.id)
 		}
-		err := attempt(address)
-		if err == nil {
+		if attempt(address) == nil {
 			return
 		}
-		interval = computeClaimsBackoff(interval, baseClaimsInterval, err)
+		interval = backoff.DoubleDelay(interval, 0, baseClaimsInterval)
 	}
 }

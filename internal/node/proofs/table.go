@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -33,6 +34,9 @@ type committer struct {
 	callbacks    []func()
 	coveredCount int
 	failures     failureLog
+	// cancelRepair is nil unless the repair of a damaged table has begun. Its result arrives on repairs.
+	cancelRepair context.CancelFunc
+	repairs      chan error
 }
 
 // openMachine opens the table, and creates a machine with proofs.
@@ -42,7 +46,7 @@ func (service *Service) openMachine(proofs []evidence.Proof) error {
 		Path: filepath.Join(config.DataDirectory, evidencelog.DirectoryName, tableFileName), MaxSize: config.MaxTableSize, StateFiles: config.StateFiles, FaultHook: config.FaultHook,
 		ReportDamage: func(err error) {
 			service.damageCount++
-			config.Logger.Error("the evidence table is damaged; this node continues with an empty one", "error", err)
+			config.Logger.Error("the evidence table was damaged; its damaged statements are lost", "error", err)
 		},
 	})
 	if err != nil {
@@ -112,7 +116,11 @@ func (service *Service) advanceCommits() {
 	}
 	commits.dueAt = now + syncInterval
 	if failure := service.table.GetFailure(); failure != nil {
-		commits.failures.reportResult(errors.Join(failure, service.replaceMachine()))
+		isRepaired, err := service.advanceRepair(failure)
+		if isRepaired {
+			err = service.replaceMachine()
+		}
+		commits.failures.reportResult(errors.Join(failure, err))
 		return
 	}
 	hasUnloggedInput := service.received.hasUnlogged.Swap(false)
@@ -120,6 +128,40 @@ func (service *Service) advanceCommits() {
 		commits.begunAt = now
 		service.beginCommit()
 	}
+}
+
+// advanceRepair reports whether the table can be opened again after failure. A repair may take minutes, in which the machine compares new statements in memory.
+func (service *Service) advanceRepair(failure error) (isRepaired bool, err error) {
+	commits := &service.commits
+	switch {
+	case !errors.Is(failure, evidencetable.ErrDamaged):
+		return true, nil
+	case commits.cancelRepair == nil:
+		var ctx context.Context
+		ctx, commits.cancelRepair = context.WithCancel(context.Background())
+		table, trust := service.table, service.config.Trust
+		go func() {
+			commits.repairs <- table.RepairFile(ctx, evidencetable.Schema{
+				IsPrimary: evidence.IsEntryKey,
+				DeriveRecords: func(records iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+					return evidence.DeriveIndexes(trust, records)
+				},
+			})
+		}()
+	case len(commits.repairs) > 0:
+		err = service.finishRepair()
+		return err == nil, err
+	}
+	commits.dueAt = 0
+	return false, nil
+}
+
+// finishRepair ends the running repair, and waits for that.
+func (service *Service) finishRepair() error {
+	commits := &service.commits
+	commits.cancelRepair()
+	commits.cancelRepair = nil
+	return <-commits.repairs
 }
 
 func (service *Service) beginCommit() {
@@ -186,6 +228,9 @@ func (service *Service) commitNow() error {
 
 // closeTable commits everything that the machine has taken.
 func (service *Service) closeTable() error {
+	if service.commits.cancelRepair != nil {
+		_ = service.finishRepair() // The next process continues it.
+	}
 	if !service.isRestored {
 		return service.table.Close()
 	}

@@ -2,6 +2,7 @@ package proofs
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -205,12 +206,29 @@ func TestDamagedTableIsReplacedWhileTheNodeRuns(t *testing.T) {
 	service := startService(t, buildConfig(t, network.Trust))
 	service.HandleActions(&consensus.Actions{Proofs: []*protocol.Evidence{protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 2), signFirstRound(network, protocol.TypeSkip, 2))}})
 	sendVote(service, network, protocol.TypeCommit, 1)
+	// A table of under a page stays in memory, and is written again.
+	service.ObserveMessage(1, buildUnknownSetChain(100), 1)
 	service.waitForCommit(t.Context(), nil)
 	require.NoError(t, os.Truncate(filepath.Join(service.config.DataDirectory, evidencelog.DirectoryName, tableFileName), 0))
 	sendVote(service, network, protocol.TypeSkip, 1000)
 	waitUntil(t, func() bool { return service.GetStatistics().DamageCount == 1 })
 	sendVote(service, network, protocol.TypeSkip, 1)
 	waitUntil(t, func() bool { return slices.Equal([]protocol.MemberID{2, 3}, service.config.Accused.ListAccused()) })
+}
+
+func TestHalfSurvivesDamageToTheRestOfTheTable(t *testing.T) {
+	t.Parallel()
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	stopped, err := New(buildConfig(t, network.Trust))
+	require.NoError(t, err)
+	stopped.restoreStatements()
+	sendVote(stopped, network, protocol.TypeCommit, 1)
+	require.NoError(t, stopped.Close())
+	table, err := os.OpenFile(filepath.Join(stopped.config.DataDirectory, evidencelog.DirectoryName, tableFileName), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = table.Write(make([]byte, 2*4096))
+	require.NoError(t, errors.Join(err, table.Close()))
+	requireProofAfterKill(t, stopped, network)
 }
 
 // The table stays within its limit although every commit both adds and deletes entries.
@@ -254,11 +272,19 @@ func TestOnlyAcceptedStatementsAreSyncedWithoutDelay(t *testing.T) {
 		startTask(t, writer.runWrites)
 		service := &Service{config: config, received: writer}
 		sendVote(service, network, protocol.TypeSkip, 1)
-		time.Sleep(syncInterval / 2)
+		time.Sleep(minSyncInterval - time.Millisecond)
 		require.Zero(t, syncCount.Load())
 		service.HandleActions(&consensus.Actions{Statements: []*protocol.SignedStatement{signFirstRound(network, protocol.TypeProposal, 1)}})
 		synctest.Wait()
-		require.Positive(t, syncCount.Load())
+		require.EqualValues(t, 1, syncCount.Load())
+
+		sendVote(service, network, protocol.TypeSkip, 2)
+		time.Sleep(minSyncInterval + time.Millisecond)
+		require.EqualValues(t, 2, syncCount.Load(), "any statement is synced within minSyncInterval")
+		time.Sleep(minSyncInterval)
+		sendVote(service, network, protocol.TypeSkip, 3)
+		synctest.Wait()
+		require.EqualValues(t, 3, syncCount.Load(), "a statement after a quiet time, as in a stall, is synced at once")
 	})
 }
 

@@ -43,7 +43,7 @@ type transferLists struct{ latest, older []evidence.Transfer }
 type uploader struct {
 	service    *Service
 	getAddress func(protocol.MemberID) string
-	// rotatedAddresses takes precedence over the addresses of membership.
+	// rotatedAddresses adds receivers to those whose addresses membership has.
 	rotatedAddresses *rotatedAddressBook
 	// confirmed holds the hashes of the current transfers that each member has confirmed.
 	confirmed map[protocol.MemberID]map[protocol.Hash]bool
@@ -54,16 +54,10 @@ type uploader struct {
 }
 
 func newUploader(service *Service) *uploader {
-	rotatedAddresses := newRotatedAddressBook(service.config.Trust)
+	rotatedAddresses := newRotatedAddressBook(service.config.Trust, service.config.GetAddress)
 	return &uploader{
 		service: service, rotatedAddresses: rotatedAddresses, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool),
-		receiverReached: make(chan struct{}, 1),
-		getAddress: func(id protocol.MemberID) string {
-			if address := rotatedAddresses.findAddress(id); address != "" {
-				return address
-			}
-			return service.config.GetAddress(id)
-		},
+		receiverReached: make(chan struct{}, 1), getAddress: rotatedAddresses.findAddress,
 	}
 }
 
@@ -126,17 +120,17 @@ func (sender *uploader) runClaimReaders(ctx context.Context) {
 // runAddressQueries follows the members' moves and the later handovers until ctx ends. Those add receivers, and remove none.
 func (sender *uploader) runAddressQueries(ctx context.Context) {
 	for channels.WaitForDelay(ctx, baseClaimsInterval) {
-		request := codec.Encode(&wire.DirectoryRequest{SetNumber: sender.rotatedAddresses.getSetNumber(), HasNamedSet: true})
 		verifier := sender.service.config.Trust.GetLatestVerifier()
 		source := verifier.MemberSet.Members[rand.N(verifier.GetMemberCount())].ID
 		// The joiners may outlast all those members. They get at most half of the queries, because they may be forged.
-		if joiners := sender.rotatedAddresses.listLaterJoiners(verifier.MemberSet); rand.N(len(joiners)+max(len(joiners), verifier.GetMemberCount())) < len(joiners) {
+		if joiners := sender.rotatedAddresses.listLaterReceivers(); rand.N(len(joiners)+max(len(joiners), verifier.GetMemberCount())) < len(joiners) {
 			source = joiners[rand.N(len(joiners))]
 		}
+		request := codec.Encode(&wire.DirectoryRequest{SetNumber: sender.rotatedAddresses.getSetNumber(source), HasNamedSet: true})
 		encoded, err := transport.SendQuery(ctx, sender.getAddress(source), verifier.NetworkID, request)
 		if directory := new(wire.Directory); err == nil && codec.Decode(encoded, directory) == nil {
 			sender.service.config.MergeAddresses(directory.Addresses)
-			if err := sender.rotatedAddresses.adoptDirectory(directory); err != nil {
+			if err := sender.rotatedAddresses.adoptDirectory(source, directory); err != nil {
 				sender.service.config.Logger.Debug("a member's directory is invalid", "source", source, "error", err)
 			}
 		}
@@ -148,7 +142,7 @@ func (sender *uploader) listReceivers(set *protocol.MemberSet) (ids []protocol.M
 	for _, index := range rand.Perm(len(set.Members)) {
 		ids = append(ids, set.Members[index].ID)
 	}
-	return slices.Concat(ids, sender.listOtherLeavers(set), sender.rotatedAddresses.listLaterJoiners(set))
+	return slices.Concat(ids, sender.listOtherLeavers(set), sender.rotatedAddresses.listLaterReceivers())
 }
 
 // listOtherLeavers returns the members, other than this one, that left at the handover to set.

@@ -39,7 +39,7 @@ func startUploads(t *testing.T, service *Service, handleTransfer func(*evidence.
 	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
 	go serveUploads(listener, handleTransfer)
 	sender := &uploader{
-		service: service, rotatedAddresses: newRotatedAddressBook(service.config.Trust),
+		service: service, rotatedAddresses: newRotatedAddressBook(service.config.Trust, nil),
 		confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(protocol.MemberID) string { return listener.Addr().String() },
 	}
 	service.config.SignUpload = func(protocol.Hash) (protocol.Signature, error) { return protocol.Signature{}, nil }

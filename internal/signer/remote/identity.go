@@ -4,8 +4,10 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"io"
+	"math"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
 )
 
@@ -24,6 +26,35 @@ func (client *Client) ListIdentities() (identities []*Identity, err error) {
 		identities = append(identities, &Identity{client, description})
 	}
 	return identities, err
+}
+
+// identityList is the stored form of a result of ListIdentities.
+type identityList []keyDescription
+
+// Transcode implements [codec.Value].
+func (list *identityList) Transcode(c *codec.Codec) {
+	codec.Slice(c, (*[]keyDescription)(list), math.MaxUint16)
+}
+
+// EncodeIdentities returns the public part of identities, for [Client.DecodeIdentities].
+func EncodeIdentities(identities []*Identity) []byte {
+	var list identityList
+	for _, identity := range identities {
+		list = append(list, identity.keyDescription)
+	}
+	return codec.Encode(&list)
+}
+
+// DecodeIdentities is like ListIdentities for an earlier result, and needs no connection.
+func (client *Client) DecodeIdentities(encoded []byte) (identities []*Identity, err error) {
+	var list identityList
+	if err := codec.Decode(encoded, &list); err != nil {
+		return nil, err
+	}
+	for _, description := range list {
+		identities = append(identities, &Identity{client, description})
+	}
+	return identities, nil
 }
 
 // GetIdentityKey returns the public key.

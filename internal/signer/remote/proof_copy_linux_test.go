@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/evidencelog"
@@ -67,17 +66,7 @@ func TestNodeOfRemoteSignerRestoresProofFromItsCopy(t *testing.T) {
 	require.Positive(t, countRestoredProofs(t, func(f *fixture, index int) *signerProcess { return f.createSigner(index).startProcess() }))
 }
 
-// Expected failure: a copy of the proofs that can never be written stops no conviction.
-func TestKnownIssueConvictionOutlivesUncopiedProof(t *testing.T) {
+func TestNodeWithLocalKeysRestoresProofFromItsCopy(t *testing.T) {
 	t.Parallel()
-	t.Run("control", func(t *testing.T) {
-		require.Positive(t, countRestoredProofs(t, func(*fixture, int) *signerProcess { return nil }))
-	})
-	t.Run("failed_write", func(t *testing.T) {
-		knownissue.RequireReproduced(t, countRestoredProofs(t, func(f *fixture, index int) *signerProcess {
-			// A rename of a file over a directory fails, also as root.
-			require.NoError(t, os.Mkdir(f.Members[index].Config.VoteLogFile+evidencelog.ProofCopySuffix, 0o700))
-			return nil
-		}) == 0)
-	})
+	require.Positive(t, countRestoredProofs(t, func(*fixture, int) *signerProcess { return nil }))
 }

@@ -50,12 +50,16 @@ func (f *fixture) captureHandler(index int) (handler *atomic.Value) {
 	return handler
 }
 
-// submitParameterChange has node 0 accept a change that all four owners approve.
 func (f *fixture) submitParameterChange() {
-	verifier := f.Trust.GetVerifier(0)
-	parameters := verifier.MemberSet.Parameters
+	parameters := f.Trust.GetVerifier(0).MemberSet.Parameters
 	parameters.MaxTimeErrorMillis++
-	change := &protocol.ApprovedChange{Change: protocol.Change{NetworkID: verifier.NetworkID, ExpiryUnixMillis: time.Now().Add(time.Hour).UnixMilli(), Parameters: &parameters}}
+	f.submitChange(protocol.Change{Parameters: &parameters})
+}
+
+// submitChange has node 0 accept a change that the first four owners approve.
+func (f *fixture) submitChange(content protocol.Change) {
+	content.NetworkID, content.ExpiryUnixMillis = f.Trust.GetVerifier(0).NetworkID, time.Now().Add(time.Hour).UnixMilli()
+	change := &protocol.ApprovedChange{Change: content}
 	for _, member := range f.Members[:4] {
 		owner, err := config.LoadOwnerKey(filepath.Join(filepath.Dir(member.ConfigFile), config.OwnerKeyFileName))
 		require.NoError(f.t, err)

@@ -2,6 +2,7 @@ package evidencelog
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -37,4 +38,54 @@ func FuzzLoadProofCopy(f *testing.F) {
 			require.Empty(t, loaded)
 		}
 	})
+}
+
+func buildProofs(network *testnet.Network, count int) (proofs []evidence.Proof) {
+	for round := range uint64(count) {
+		signVote := func(voteType protocol.StatementType) *protocol.SignedStatement {
+			return network.SignStatement(protocol.Statement{Type: voteType, MemberSetHash: network.Verifier.MemberSetHash, Round: 1 + round}, 0)
+		}
+		proofs = append(proofs, evidence.Proof{Evidence: protocol.NewEvidence(signVote(protocol.TypeCommit), signVote(protocol.TypeSkip)), Accused: []protocol.MemberID{0}})
+	}
+	return proofs
+}
+
+func TestProofCopyTakesAProofAgainstEachMemberWithoutANewFile(t *testing.T) {
+	const memberCount = 4
+	network := testnet.New(memberCount, 1, protocol.GetDefaultParameters())
+	proofs, path := buildProofs(network, memberCount+1), filepath.Join(t.TempDir(), ProofCopySuffix)
+	_, err := (&ProofCopy{Path: path}).SaveProofs(nil, memberCount)
+	require.NoError(t, err)
+	// The descriptor's link in /proc opens the deleted file, and no file can be created beside it, also as root.
+	descriptor, err := os.Open(path)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, descriptor.Close()) }()
+	require.NoError(t, os.RemoveAll(filepath.Dir(path)))
+	for count := range proofs {
+		file := &ProofCopy{Path: fmt.Sprintf("/proc/self/fd/%d", descriptor.Fd())}
+		loaded, err := file.LoadProofs()
+		require.NoError(t, err)
+		require.ElementsMatch(t, proofs[:count], loaded)
+		_, err = file.SaveProofs(proofs[:count+1], memberCount)
+		require.Equal(t, count < memberCount, err == nil, "count=%d: %v", count, err)
+	}
+}
+
+func TestProofCopyDropsDeletedProofsAndLosesOnlyDamagedOnes(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	proofs, file := buildProofs(network, 3), &ProofCopy{Path: filepath.Join(t.TempDir(), ProofCopySuffix)}
+	for _, saved := range [][]evidence.Proof{proofs[:2], proofs[1:2], proofs[1:]} {
+		isComplete, err := file.SaveProofs(saved, 4)
+		require.True(t, isComplete, "%v", err)
+		loaded, err := file.LoadProofs()
+		require.NoError(t, err)
+		require.Equal(t, saved, loaded)
+	}
+	content, err := os.ReadFile(file.Path)
+	require.NoError(t, err)
+	content[100]++
+	require.NoError(t, os.WriteFile(file.Path, content, 0o600))
+	loaded, err := file.LoadProofs()
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Equal(t, proofs[2:], loaded)
 }

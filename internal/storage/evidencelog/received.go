@@ -2,6 +2,7 @@ package evidencelog
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -85,7 +86,7 @@ func listSegments(directory, prefix string) (paths []string, nextNumber uint64, 
 	return paths, nextNumber, err
 }
 
-// readSegment returns the entries at path before the first damaged one.
+// readSegment returns the intact entries at path.
 func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error) {
 	data, err := os.ReadFile(path)
 	for len(data) > 0 {
@@ -93,10 +94,22 @@ func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error
 		rest, damage := decodeEntry(data, P(&entry))
 		if damage == nil {
 			entries = append(entries, entry)
+		} else if rest == nil {
+			rest = data[findNextEntry(data):]
 		}
 		data = rest
 	}
 	return entries, err
+}
+
+// findNextEntry returns the next offset in data at which an entry may begin, or its length. The length of the first may be damaged too.
+func findNextEntry(data []byte) int {
+	for offset := 1; offset+entryFormat.LengthSize < len(data); offset++ {
+		if length := int(binary.BigEndian.Uint32(data[offset:])); 0 < length && length < len(data)-offset && data[offset+entryFormat.LengthSize] == protocol.Version {
+			return offset
+		}
+	}
+	return len(data)
 }
 
 // OpenReceivedLog creates no file. faultHook precedes each write and sync, which its error fails.
@@ -111,7 +124,7 @@ func OpenReceivedLog(dataDirectory string, monitor *statefile.Monitor, faultHook
 }
 
 // ReadReceived passes the entries of the log in dataDirectory to visit, oldest first. It may run beside the log's writer.
-// It omits the rest of a segment after a damaged entry or a failed read, and continues with the next.
+// It omits the damaged entries, and the rest of a segment after a failed read.
 func ReadReceived(dataDirectory string, visit func(Received)) error {
 	paths, _, err := listSegments(filepath.Join(dataDirectory, DirectoryName), receivedPrefix)
 	for _, path := range paths {

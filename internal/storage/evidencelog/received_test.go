@@ -97,3 +97,17 @@ func TestReadEverySlotOfAnEarlierRing(t *testing.T) {
 	}))
 	require.Equal(t, expected, actual)
 }
+
+func TestDamagedByteLosesOnlyItsEntry(t *testing.T) {
+	directory, expected := t.TempDir(), buildReceived(3)
+	log := openLog(t, directory)
+	require.NoError(t, log.AppendEntries(expected, 1))
+	content, err := os.ReadFile(log.file.Name())
+	require.NoError(t, err)
+	for offset := range log.fileSize / 3 {
+		content[offset] ^= 0x40
+		require.NoError(t, os.WriteFile(log.file.Name(), content, 0o600))
+		require.Equal(t, expected[1:], readReceived(t, directory), "offset=%d", offset)
+		content[offset] ^= 0x40
+	}
+}

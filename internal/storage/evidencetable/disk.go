@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// minAvailableSize is the free space of the file system below which a table grows only up to minLimitSize.
+	// minAvailableSize is the free space of the file system below which a table of over minLimitSize grows only while it is smaller than that space.
 	minAvailableSize = 1 << 30
 	minLimitSize     = 16 << 20
 	// maxReserveSize limits the half of Options.MaxSize that is kept free, because a commit copies each page that it changes.
@@ -34,7 +34,7 @@ type Options struct {
 	// MaxSize is the size in bytes beyond which the file never grows.
 	MaxSize    int64
 	StateFiles *statefile.Monitor
-	// ReportDamage is called when a damaged file is deleted.
+	// ReportDamage is called when a table with a damaged file is closed.
 	ReportDamage func(error)
 	// FaultHook, unless nil, precedes the writes and the syncs of each commit. Its error fails that commit.
 	FaultHook diskfault.Hook
@@ -68,15 +68,18 @@ func openDisk(options Options) (*disk, error) {
 	if err := os.RemoveAll(options.Path + copySuffix); err != nil {
 		return nil, err
 	}
+	if _, err := os.Stat(options.Path + repairSuffix); err == nil {
+		_ = d.recordDamage(fmt.Errorf("%w: an earlier repair is unfinished", ErrDamaged))
+		return d, nil
+	}
 	// A full disk leaves a new file empty, and bbolt writes when it opens an empty file. The first commit replaces it.
 	if status, err := os.Stat(options.Path); errors.Is(err, fs.ErrNotExist) || err == nil && status.Size() == 0 {
 		return d, nil
 	}
-	err := d.openFile()
-	if errors.Is(err, ErrDamaged) {
-		err = d.deleteFile(err)
+	if err := d.recordDamage(d.openFile()); !errors.Is(err, ErrDamaged) {
+		return d, err
 	}
-	return d, err
+	return d, nil
 }
 
 func computeLimitSize(maxSize int64) int64 {
@@ -85,7 +88,7 @@ func computeLimitSize(maxSize int64) int64 {
 
 // computeEffectiveSize returns UsedSize, or more than LimitSize while the table must not grow for another reason.
 func (usage Usage) computeEffectiveSize() int64 {
-	if usage.availableSize < minAvailableSize && usage.UsedSize > minLimitSize {
+	if usage.availableSize < min(minAvailableSize, usage.UsedSize) && usage.UsedSize > minLimitSize {
 		return max(usage.UsedSize, usage.LimitSize+1)
 	}
 	return usage.UsedSize
@@ -116,8 +119,8 @@ func (d *disk) openFile() error {
 
 func (d *disk) measureUsage() error {
 	var fileSystem unix.Statfs_t
-	usedSize, fileSize, err := d.file.measureSizes()
-	if err := cmp.Or(err, unix.Statfs(d.options.Path, &fileSystem)); err != nil {
+	usedSize, fileSize := d.file.measureSizes()
+	if err := unix.Statfs(d.options.Path, &fileSystem); err != nil {
 		return err
 	}
 	availableSize := int64(fileSystem.Bavail * uint64(fileSystem.Bsize))
@@ -161,7 +164,7 @@ func (d *disk) readRecords(key []byte, isReverse bool, maxCount int) []record {
 	}
 	records, err := d.file.readRecords(key, isReverse, maxCount)
 	if err != nil {
-		d.damage.CompareAndSwap(nil, new(fmt.Errorf("read %s: %w", d.options.Path, errors.Join(ErrDamaged, err))))
+		_ = d.recordDamage(fmt.Errorf("read %s: %w", d.options.Path, err))
 		return nil
 	}
 	return records
@@ -216,21 +219,23 @@ func (d *disk) createFile() error {
 	return atomicfile.SyncDirectory(directory)
 }
 
-func (d *disk) deleteFile(damage error) error {
-	d.options.ReportDamage(damage)
+// abandonFile leaves a damaged file to its repair. It requires writeMutex.
+func (d *disk) abandonFile() {
 	d.watched.StopWatching()
+	d.readMutex.Lock()
+	defer d.readMutex.Unlock()
 	if d.file != nil {
-		d.file.discardContent()
+		d.file.abandonDatabase()
 	}
 	d.file = nil
-	return os.RemoveAll(d.options.Path)
 }
 
 func (d *disk) closeFile() error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	if damage := d.getDamage(); damage != nil {
-		return d.deleteFile(damage)
+		d.options.ReportDamage(damage)
+		d.abandonFile()
 	}
 	d.watched.StopWatching()
 	if d.file == nil {

@@ -2,166 +2,122 @@ package evidencetable
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
-	"os"
+	"hash/fnv"
 	"sort"
 )
 
-// bbolt reads through a memory mapping. A goroutine that waits for the disk in a page fault keeps its
-// processor and blocks every garbage collection, so it stops the voting loop too. One that waits in
-// pread does neither. This file therefore reads each page into the page cache before bbolt touches it.
-// It also rejects the damage that would make bbolt exhaust its stack or the heap, which no recover ends.
-
-// The layout of a page in version 2 of bbolt's file format, from its internal/common/page.go and meta.go.
+// The layout of a page in version 2 of bbolt's file format, from its internal/common/page.go, meta.go and bucket.go.
 const (
 	pageFlagsOffset, pageCountOffset, pageOverflowOffset, pageHeaderSize = 8, 10, 12, 16
-	branchKeySizeOffset, branchChildOffset, branchElementSize            = 4, 8, 16
-	metaPageCount, metaMagic                                             = 2, 0xED0CDAED
-	metaTransactionOffset                                                = pageHeaderSize + 48
-	metaFreelistOffset                                                   = pageHeaderSize + 32
-	branchFlag                                                           = 0x01
+	elementSize, branchChildOffset, leafPositionOffset, leafValueOffset  = 16, 8, 4, 12
+	branchFlag, leafFlag, freelistFlag                                   = 0x01, 0x02, 0x10
+	bucketHeaderSize, pageIDSize                                         = 16, 8
+	// longFreelistCount in the header of a free list means that its first element is the count.
+	longFreelistCount = 0xffff
+
+	metaPageCount                                           = 2
+	metaRootOffset, metaFreelistOffset, metaPageCountOffset = pageHeaderSize + 16, pageHeaderSize + 32, pageHeaderSize + 40
+	metaTransactionOffset, metaChecksumOffset               = pageHeaderSize + 48, pageHeaderSize + 56
 )
 
-// maxTreeDepth exceeds that of any intact table, so that a cycle of pages ends.
-const maxTreeDepth = 16
-
+// page includes its overflow pages. Its methods panic on an element that is out of bounds, unless they return an error.
 type page []byte
 
-func (p page) isBranch() bool { return binary.NativeEndian.Uint16(p[pageFlagsOffset:]) == branchFlag }
+func (p page) readUint32(offset int) int { return int(binary.NativeEndian.Uint32(p[offset:])) }
+
+func (p page) readUint64(offset int) uint64 { return binary.NativeEndian.Uint64(p[offset:]) }
+
+func (p page) getFlags() uint16 { return binary.NativeEndian.Uint16(p[pageFlagsOffset:]) }
+
+func (p page) isBranch() bool { return p.getFlags() == branchFlag }
 
 func (p page) countElements() int { return int(binary.NativeEndian.Uint16(p[pageCountOffset:])) }
 
+func getElementOffset(index int) int { return pageHeaderSize + index*elementSize }
+
 func (p page) getChildID(index int) uint64 {
-	return binary.NativeEndian.Uint64(p[pageHeaderSize+index*branchElementSize+branchChildOffset:])
+	return p.readUint64(getElementOffset(index) + branchChildOffset)
 }
 
-// findChildIndex returns the index of the child of a branch page whose range contains key.
-func (p page) findChildIndex(key []byte) int {
-	return max(0, sort.Search(p.countElements(), func(index int) bool {
-		element := p[pageHeaderSize+index*branchElementSize:]
-		firstKey := element[binary.NativeEndian.Uint32(element):][:binary.NativeEndian.Uint32(element[branchKeySizeOffset:])]
-		return bytes.Compare(firstKey, key) > 0
-	})-1)
+// locateElement returns the offsets of the key and the value of element index, and their end. A branch has no values.
+func (p page) locateElement(index int, isBranch bool) (keyStart, valueStart, end int) {
+	element := getElementOffset(index)
+	position, valueSize := element, 0
+	if !isBranch {
+		position, valueSize = element+leafPositionOffset, p.readUint32(element+leafValueOffset)
+	}
+	keyStart = element + p.readUint32(position)
+	valueStart = keyStart + p.readUint32(position+4)
+	return keyStart, valueStart, valueStart + valueSize
 }
 
-// pageLoader reads the pages of one transaction.
-type pageLoader struct {
-	descriptor *os.File
-	pageCount  uint64
-	// loaded holds the branch pages, and the headers of the others.
-	loaded map[uint64]page
-	buffer []byte
+func (p page) getElement(index int) (key, value []byte) {
+	keyStart, valueStart, end := p.locateElement(index, p.isBranch())
+	return p[keyStart:valueStart], p[valueStart:end]
 }
 
-func newPageLoader(descriptor *os.File, pageCount uint64) *pageLoader {
-	return &pageLoader{descriptor: descriptor, pageCount: pageCount, loaded: make(map[uint64]page)}
-}
-
-// loadMetaPages returns the page of the latest list of free pages. Without a valid meta page, bbolt would panic with a lock held.
-func (loader *pageLoader) loadMetaPages() (freelistID uint64, err error) {
-	var latestTransactionID uint64
-	for id := range uint64(metaPageCount) {
-		content, err := loader.readPages(id, 1)
-		if err != nil {
-			return 0, err
-		}
-		transactionID := binary.NativeEndian.Uint64(content[metaTransactionOffset:])
-		if binary.NativeEndian.Uint32(content[pageHeaderSize:]) == metaMagic && transactionID >= latestTransactionID {
-			latestTransactionID, freelistID = transactionID, binary.NativeEndian.Uint64(content[metaFreelistOffset:])
-		}
-	}
-	if freelistID == 0 {
-		return 0, fmt.Errorf("%w: no meta page is valid", ErrDamaged)
-	}
-	return freelistID, nil
-}
-
-// loadMetadata reads the pages that bbolt needs to open descriptor, which may be empty.
-func loadMetadata(descriptor *os.File) error {
-	status, err := descriptor.Stat()
-	if err != nil || status.Size() == 0 {
-		return err
-	}
-	loader := newPageLoader(descriptor, uint64(status.Size()/pageSize))
-	freelistID, err := loader.loadMetaPages()
-	if err == nil {
-		_, err = loader.loadPage(freelistID)
-	}
-	return err
-}
-
-// loadPage reads page id with its overflow pages.
-func (loader *pageLoader) loadPage(id uint64) (page, error) {
-	if loaded := loader.loaded[id]; loaded != nil {
-		return loaded, nil
-	}
-	content, err := loader.readPages(id, 1)
-	if err != nil {
-		return nil, err
-	}
-	if overflowCount := binary.NativeEndian.Uint32(content[pageOverflowOffset:]); overflowCount > 0 {
-		if content, err = loader.readPages(id, 1+uint64(overflowCount)); err != nil {
-			return nil, err
-		}
-	}
-	if !content.isBranch() {
-		content = content[:pageHeaderSize]
-	}
-	loader.loaded[id] = bytes.Clone(content)
-	return loader.loaded[id], nil
-}
-
-// readPages returns a slice that is valid until the next call.
-func (loader *pageLoader) readPages(firstID, count uint64) (page, error) {
-	if firstID >= loader.pageCount || count > loader.pageCount-firstID {
-		return nil, fmt.Errorf("%w: firstID=%d count=%d, expected within pageCount=%d", ErrDamaged, firstID, count, loader.pageCount)
-	}
-	loader.buffer = append(loader.buffer[:0], make([]byte, count*pageSize)...)
-	if _, err := loader.descriptor.ReadAt(loader.buffer, int64(firstID*pageSize)); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return loader.buffer, nil
-}
-
-// loadLeaves reads the subtree of page id from the leaf of key on, in the direction of step, which is 1 or -1.
-// It passes the number of records of each leaf to needsMore, and ends once that returns false.
-func (loader *pageLoader) loadLeaves(id uint64, depth int, key []byte, step int, needsMore func(recordCount int) bool) (isDone bool, err error) {
-	if depth > maxTreeDepth {
-		return true, fmt.Errorf("%w: depth=%d, expected at most %d", ErrDamaged, depth, maxTreeDepth)
-	}
-	current, err := loader.loadPage(id)
-	if err != nil {
-		return true, err
-	}
-	if !current.isBranch() {
-		return !needsMore(current.countElements()), nil
-	}
-	for index := current.findChildIndex(key); !isDone && 0 <= index && index < current.countElements(); index += step {
-		isDone, err = loader.loadLeaves(current.getChildID(index), depth+1, key, step, needsMore)
-	}
-	return isDone, err
-}
-
-// loadRange reads the pages that a cursor visits for recordCount records from key on, and the leaf
-// on the other side, with which a write may merge. A rootID of 0 is an inline bucket, which has no pages.
-func (loader *pageLoader) loadRange(rootID uint64, key []byte, step, recordCount int) error {
-	if rootID == 0 {
-		return nil
-	}
-	return cmp.Or(loader.loadRecords(rootID, key, step, recordCount), loader.loadRecords(rootID, key, -step, 1))
-}
-
-func (loader *pageLoader) loadRecords(rootID uint64, key []byte, step, recordCount int) error {
-	// The records of the first leaf may all precede key.
-	isFirstLeaf := true
-	_, err := loader.loadLeaves(rootID, 0, key, step, func(leafRecordCount int) bool {
-		if !isFirstLeaf {
-			recordCount -= max(1, leafRecordCount)
-		}
-		isFirstLeaf = false
-		return recordCount > 0
+// countKeysBefore returns the number of keys that are lower than key.
+func (p page) countKeysBefore(key []byte) int {
+	return sort.Search(p.countElements(), func(index int) bool {
+		other, _ := p.getElement(index)
+		return bytes.Compare(other, key) >= 0
 	})
-	return err
+}
+
+// checkElements requires a branch or leaf whose elements ascend, adjoin each other, and begin with firstKey unless that is nil.
+// Only records have checksums, so this is what reveals a damaged count, size or key of a branch.
+func (p page) checkElements(firstKey []byte) error {
+	count, isBranch := p.countElements(), p.isBranch()
+	expectedStart := getElementOffset(count)
+	if !isBranch && p.getFlags() != leafFlag || expectedStart > len(p) || count == 0 && (isBranch || firstKey != nil) {
+		return fmt.Errorf("%w: flags=%#x count=%d, expected a branch or leaf", ErrDamaged, p.getFlags(), count)
+	}
+	var previousKey []byte
+	for index := range count {
+		keyStart, valueStart, end := p.locateElement(index, isBranch)
+		if keyStart != expectedStart || end > len(p) || bytes.Compare(previousKey, p[keyStart:valueStart]) >= 0 || index == 0 && firstKey != nil && !bytes.Equal(firstKey, p[keyStart:valueStart]) {
+			return fmt.Errorf("%w: element index=%d is out of bounds or out of order", ErrDamaged, index)
+		}
+		previousKey, expectedStart = p[keyStart:valueStart], end
+	}
+	return nil
+}
+
+// checkRecords verifies the checksum of each record of a leaf, because a damaged key would mislead the search for another.
+func (p page) checkRecords() error {
+	for index := range p.countElements() {
+		if !hasValidChecksum(p.getElement(index)) {
+			return fmt.Errorf("%w: checksum mismatch of record index=%d", ErrDamaged, index)
+		}
+	}
+	return nil
+}
+
+// checkFreelist rejects a count for which bbolt would exhaust the heap, which no recover ends.
+func (p page) checkFreelist(pageCount uint64) error {
+	count, ids := uint64(p.countElements()), p[pageHeaderSize:]
+	if count == longFreelistCount {
+		count, ids = ids.readUint64(0), ids[pageIDSize:]
+	}
+	if p.getFlags() != freelistFlag || count > uint64(len(ids)/pageIDSize) {
+		return fmt.Errorf("%w: flags=%#x count=%d, expected a free list within size=%d", ErrDamaged, p.getFlags(), count, len(p))
+	}
+	previousID := uint64(metaPageCount - 1)
+	for index := range int(count) {
+		id := ids.readUint64(index * pageIDSize)
+		if id <= previousID || id >= pageCount {
+			return fmt.Errorf("%w: free page id=%d, expected %d to %d", ErrDamaged, id, previousID+1, pageCount-1)
+		}
+		previousID = id
+	}
+	return nil
+}
+
+// isValidMeta reports whether p is a meta page with the right checksum.
+func (p page) isValidMeta() bool {
+	hash := fnv.New64a()
+	_, _ = hash.Write(p[pageHeaderSize:metaChecksumOffset]) // It never returns an error.
+	return hash.Sum64() == p.readUint64(metaChecksumOffset)
 }

@@ -54,3 +54,22 @@ func TestNoAccessWaitsForDiskInPageFault(t *testing.T) {
 		require.NoError(t, f.commitChanges())
 	}))
 }
+
+// The kernel drops the file's pages between their read and bbolt's access, as memory pressure can.
+func TestPagesOfAWriteStayInMemory(t *testing.T) {
+	const recordCount, stride = 50_000, 997
+	f := newFixture(t, testMaxSize)
+	f.storeRecords(recordCount)
+	require.Zero(t, f.countMajorFaults(func() {
+		opened := f.disk.file
+		require.NoError(t, lockPages(opened.descriptor, func(loader *pageLoader) error {
+			var changes []record
+			for number := 0; number < recordCount; number += stride {
+				changes = append(changes, record{buildKey(number), buildValue(number)})
+				require.NoError(t, loader.walkLeaves(buildKey(number), 1, func(page) bool { return false }))
+			}
+			require.NoError(t, unix.Fadvise(int(opened.descriptor.Fd()), 0, 0, unix.FADV_DONTNEED))
+			return opened.database.Update(func(transaction *bbolt.Tx) error { return applyChanges(transaction, loader, changes) })
+		}))
+	}))
+}

@@ -47,7 +47,7 @@ type Table struct {
 	failure      error
 }
 
-// Open returns the table at options.Path, which the first commit creates. It replaces a damaged file by an empty table.
+// Open returns the table at options.Path, which the first commit creates. A damaged file yields a table with that failure.
 func Open(options Options) (*Table, error) {
 	opened, err := openDisk(options)
 	if err != nil {
@@ -56,10 +56,11 @@ func Open(options Options) (*Table, error) {
 	return &Table{disk: opened, changes: btree.NewG(16, func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 })}, nil
 }
 
-// GetFailure returns nil, or an error that wraps [ErrDamaged] or [ErrBacklog]. The owner then closes the table and opens it again.
+// GetFailure returns nil, or an error that wraps [ErrDamaged] or [ErrBacklog]. The owner then closes the table and opens it again,
+// after [Table.RepairFile] if it is damaged.
 func (table *Table) GetFailure() error { return cmp.Or(table.disk.getDamage(), table.failure) }
 
-// Close drops the uncommitted changes, and deletes a damaged file. It waits for a commit that is being written.
+// Close drops the uncommitted changes. It waits for a commit or a repair that is being written.
 func (table *Table) Close() error { return table.disk.closeFile() }
 
 // PutValue retains key, which is not empty, and value.

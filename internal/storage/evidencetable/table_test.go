@@ -3,8 +3,10 @@ package evidencetable
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -53,6 +55,36 @@ func (f *fixture) openTable() {
 
 func (f *fixture) reopenTable() {
 	require.NoError(f.t, f.Close())
+	f.openTable()
+}
+
+// testSchema derives the key 0xff, which holds the number of the other records.
+var testSchema = Schema{
+	IsPrimary: func(key []byte) bool { return key[0] != 0xff },
+	DeriveRecords: func(records iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+		return func(yield func(key, value []byte) bool) {
+			count := 0
+			for key := range records {
+				count += len(key) / 4
+			}
+			yield([]byte{0xff}, buildKey(count))
+		}
+	},
+}
+
+func (f *fixture) repairTable() {
+	require.ErrorIs(f.t, f.GetFailure(), ErrDamaged)
+	require.NoError(f.t, f.RepairFile(f.t.Context(), testSchema))
+	f.reopenTable()
+}
+
+// editFile closes the table, lets edit change its bytes, and opens it again.
+func (f *fixture) editFile(edit func(content page)) {
+	require.NoError(f.t, f.Close())
+	content, err := os.ReadFile(f.options.Path)
+	require.NoError(f.t, err)
+	edit(content)
+	require.NoError(f.t, os.WriteFile(f.options.Path, content, 0o600))
 	f.openTable()
 }
 
@@ -201,16 +233,19 @@ func TestFileShrinksToLoweredMaxSize(t *testing.T) {
 func TestTableCountsAsFullWhileTheFileSystemIs(t *testing.T) {
 	const limitSize = 4 << 30
 	for usage, expected := range map[Usage]int64{
-		{UsedSize: minLimitSize + 1, availableSize: minAvailableSize}:     minLimitSize + 1,
-		{UsedSize: minLimitSize + 1, availableSize: minAvailableSize - 1}: limitSize + 1,
-		{UsedSize: minLimitSize}: minLimitSize,
+		{UsedSize: 2 << 30, availableSize: minAvailableSize}:     2 << 30,
+		{UsedSize: 2 << 30, availableSize: minAvailableSize - 1}: limitSize + 1,
+		{UsedSize: 450 << 20, availableSize: 450 << 20}:          450 << 20,
+		{UsedSize: 451 << 20, availableSize: 449 << 20}:          limitSize + 1,
+		{UsedSize: minLimitSize + 1}:                             limitSize + 1,
+		{UsedSize: minLimitSize}:                                 minLimitSize,
 	} {
 		usage.LimitSize = limitSize
 		require.Equal(t, expected, usage.computeEffectiveSize())
 	}
 }
 
-func TestDamagedFileYieldsNoWrongRecordAndIsReplaced(t *testing.T) {
+func TestDamagedFileYieldsNoWrongRecordAndLosesOnlyTheDamagedOnes(t *testing.T) {
 	const recordCount = 300
 	f, random := newFixture(t, testMaxSize), rand.New(rand.NewPCG(1, 1))
 	f.storeRecords(recordCount)
@@ -221,49 +256,98 @@ func TestDamagedFileYieldsNoWrongRecordAndIsReplaced(t *testing.T) {
 		require.NoError(t, f.Close())
 		content := slices.Clone(original)
 		offset := random.IntN(pageCount) * pageSize
+		// A page holds fewer than leafCapacity records, and is lost with its id.
+		const leafCapacity = 30
+		maxLostCount := leafCapacity
 		switch trial % 6 {
 		case 0:
-			content = content[:offset+1]
+			content, maxLostCount = content[:offset+1], (pageCount-offset/pageSize)*leafCapacity
 		case 1:
 			clear(content[offset:][:pageSize])
-		case 2:
-			content[offset+random.IntN(pageSize)] ^= 1 << random.IntN(8)
 		default:
-			content[offset+random.IntN(64)] ^= 1 << random.IntN(8)
+			byteIndex := random.IntN([]int{pageSize, 64, 64, 512}[trial%6-2])
+			if content[offset+byteIndex] ^= 1 << random.IntN(8); byteIndex >= pageIDSize {
+				maxLostCount = 1
+			}
 		}
 		require.NoError(t, os.WriteFile(f.options.Path, content, 0o600))
 		f.openTable()
-		f.countRecords()
+		count := f.countRecords()
+		require.True(t, count == recordCount || f.GetFailure() != nil, "trial=%d: count=%d without a failure", trial, count)
 		f.PutValue(buildKey(0), buildValue(0))
 		if err := cmp.Or(f.GetFailure(), f.commitChanges()); err != nil {
-			require.ErrorIs(t, f.GetFailure(), ErrDamaged, "trial=%d: %v", trial, err)
-			f.reopenTable()
-			require.Zero(t, f.countRecords())
+			f.repairTable()
+			count = f.countRecords()
+			require.GreaterOrEqual(t, count, recordCount-maxLostCount, "trial=%d: %v", trial, err)
+			require.Equal(t, buildKey(count), f.GetValue([]byte{0xff}))
 			require.NoError(t, f.GetFailure())
 		}
 	}
 	require.Greater(t, f.damageCount, 150)
 }
 
-func TestCycleOfPagesIsDamage(t *testing.T) {
+func TestDamagedStructureLosesNoRecord(t *testing.T) {
+	getFreelist := func(content page) page {
+		meta := slices.MaxFunc([]page{content, content[pageSize:]}, func(a, b page) int {
+			return cmp.Compare(a.readUint64(metaTransactionOffset), b.readUint64(metaTransactionOffset))
+		})
+		return content[meta.readUint64(metaFreelistOffset)*pageSize:][:pageSize]
+	}
+	for name, edit := range map[string]func(content page, rootID uint64){
+		"zeroed free list": func(content page, _ uint64) { clear(getFreelist(content)) },
+		"huge count of the free list": func(content page, _ uint64) {
+			binary.NativeEndian.PutUint16(getFreelist(content)[pageCountOffset:], longFreelistCount)
+			binary.NativeEndian.PutUint64(getFreelist(content)[pageHeaderSize:], 1<<38)
+		},
+		"first meta page":  func(content page, _ uint64) { content[metaRootOffset]++ },
+		"second meta page": func(content page, _ uint64) { content[pageSize+metaRootOffset]++ },
+		"cycle of pages": func(content page, rootID uint64) {
+			binary.NativeEndian.PutUint64(content[rootID*pageSize+pageHeaderSize+branchChildOffset:], rootID)
+		},
+	} {
+		for _, recordCount := range []int{3, 3000} {
+			t.Run(name, func(t *testing.T) {
+				f := newFixture(t, testMaxSize)
+				f.storeRecords(recordCount)
+				rootID := f.disk.file.tree.rootID
+				f.editFile(func(content page) { edit(content, rootID) })
+				f.countRecords()
+				f.repairTable()
+				require.Equal(t, recordCount, f.countRecords())
+			})
+		}
+	}
+}
+
+func TestInterruptedRepairContinuesAfterARestart(t *testing.T) {
+	const recordCount = batchCount / 2
 	f := newFixture(t, testMaxSize)
-	f.storeRecords(300)
-	require.NoError(t, f.disk.file.runTransaction(false, func(bucket *bbolt.Bucket, _ *pageLoader) error {
-		rootID := uint64(bucket.Root())
-		_, err := f.disk.file.descriptor.WriteAt(binary.NativeEndian.AppendUint64(nil, rootID), int64(rootID*pageSize+pageHeaderSize+branchChildOffset))
-		return err
-	}))
-	require.Zero(t, f.countRecords())
-	require.ErrorIs(t, f.GetFailure(), ErrDamaged)
+	f.storeRecords(recordCount)
+	f.editFile(func(content page) { content[metaRootOffset]++ })
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	interrupting := testSchema
+	interrupting.IsPrimary = func(key []byte) bool {
+		if bytes.Equal(key, buildKey(recordCount-1)) {
+			cancel()
+		}
+		return true
+	}
+	require.ErrorIs(t, f.RepairFile(ctx, interrupting), context.Canceled)
+	f.reopenTable()
+	f.repairTable()
+	require.Equal(t, recordCount, f.countRecords())
 }
 
 func TestFaultInMappingIsDamage(t *testing.T) {
 	f := newFixture(t, testMaxSize)
 	f.storeRecords(300)
-	err := f.disk.file.runTransaction(false, func(bucket *bbolt.Bucket, _ *pageLoader) error {
-		require.NoError(t, os.Truncate(f.options.Path, 0))
-		bucket.Get(buildKey(1))
-		return nil
+	err := lockPages(f.disk.file.descriptor, func(*pageLoader) error {
+		return f.disk.file.database.View(func(transaction *bbolt.Tx) error {
+			require.NoError(t, os.Truncate(f.options.Path, 0))
+			transaction.Bucket(bucketName).Get(buildKey(1))
+			return nil
+		})
 	})
 	require.ErrorIs(t, err, ErrDamaged)
 }
@@ -278,6 +362,9 @@ func TestLostFileIsWrittenAgain(t *testing.T) {
 		f.reopenTable()
 		if strings.HasSuffix(t.Name(), "truncated") {
 			require.Equal(t, 1, f.damageCount)
+			if f.GetFailure() != nil {
+				f.repairTable()
+			}
 			f.storeRecords(3000)
 		}
 		require.Equal(t, 3000, f.countRecords())
@@ -297,6 +384,9 @@ func TestOpenWritesNothingAfterInterruptedCreation(t *testing.T) {
 		if status, err := os.Stat(f.options.Path); !errors.Is(err, os.ErrNotExist) {
 			require.NoError(t, err)
 			require.EqualValues(t, pageCount*pageSize, status.Size(), "pageCount=%d", pageCount)
+		}
+		if f.GetFailure() != nil {
+			f.repairTable()
 		}
 		f.storeRecords(10)
 		f.reopenTable()

@@ -1,0 +1,125 @@
+package evidencetable
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"laketon.example/laketon/internal/atomicfile"
+)
+
+// repairSuffix names the file that receives the intact records of a damaged table. While it exists, the table counts as damaged.
+const repairSuffix = ".repair"
+
+// Schema tells a repair which records cannot be derived from others.
+type Schema struct {
+	IsPrimary func(key []byte) bool
+	// DeriveRecords returns all other records for the primary ones. It ignores any other in records.
+	DeriveRecords func(records iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte]
+}
+
+// RepairFile replaces a damaged file by one with its intact primary records, and those derived from them. It reads every page, whatever refers to
+// it, so it may restore a deleted record or an earlier value. It may run on any goroutine. After an error or a crash, the next call continues.
+// The table stays damaged until its owner has closed it.
+func (table *Table) RepairFile(ctx context.Context, schema Schema) error {
+	d := table.disk
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	d.abandonFile()
+	path, directory := d.options.Path+repairSuffix, filepath.Dir(d.options.Path)
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+		return err
+	}
+	// Earlier values and emptier pages may take more room than the table had. The next commits delete the excess.
+	destination, err := openFile(path, 0)
+	if err == nil {
+		destination.database.AllocSize = maxGrowthSize
+		if err = atomicfile.SyncDirectory(directory); err == nil {
+			err = destination.restoreRecords(ctx, d.options.Path, schema)
+		}
+		destination.abandonDatabase()
+	}
+	if errors.Is(err, ErrDamaged) {
+		return errors.Join(err, os.Remove(path))
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(path, d.options.Path), atomicfile.SyncDirectory(directory))
+}
+
+func (f *file) restoreRecords(ctx context.Context, damagedPath string, schema Schema) error {
+	source, err := os.OpenFile(damagedPath, os.O_RDWR, 0)
+	if err == nil {
+		err = errors.Join(f.copyIntactRecords(ctx, source, schema), source.Close())
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var readErr error
+	err = f.writeRecords(ctx, schema.DeriveRecords(f.scanRecords(&readErr)))
+	return cmp.Or(readErr, err)
+}
+
+// copyIntactRecords frees the pages of source as it goes, because the disk may have no room for two tables.
+func (f *file) copyIntactRecords(ctx context.Context, source *os.File, schema Schema) error {
+	status, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	loader := &pageLoader{descriptor: source, tree: tree{pageCount: uint64(status.Size() / pageSize)}}
+	var batch []record
+	for id := uint64(metaPageCount); id < loader.pageCount; id++ {
+		content, err := loader.readPage(id)
+		if err != nil {
+			content, err = loader.readPages(id, 1)
+		}
+		// The overflow of a page holds values, which a peer can make look like a leaf. An unreadable page is lost.
+		if err == nil && content.readUint64(0) == id {
+			batch = appendIntactRecords(batch, content, schema)
+		}
+		if len(batch) < batchCount/4 && id+1 < loader.pageCount {
+			continue
+		}
+		if err := cmp.Or(ctx.Err(), f.writeUnsorted(batch)); err != nil {
+			return err
+		}
+		batch = nil
+		_ = unix.Fallocate(int(source.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(id+1)*pageSize) // Without it, the copy needs more room.
+	}
+	return nil
+}
+
+// appendIntactRecords reads content as a leaf, whose flags, count and any elements may be damaged.
+func appendIntactRecords(batch []record, content page, schema Schema) []record {
+	if len(content) < getElementOffset(1) {
+		return batch
+	}
+	// The keys and values follow the elements, and must not be read as such.
+	elementsEnd := min(len(content), getElementOffset(content.countElements()))
+	if keyStart, valueStart, end := content.locateElement(0, false); end <= len(content) && hasValidChecksum(content[keyStart:valueStart], content[valueStart:end]) {
+		elementsEnd = keyStart
+	}
+	for index := 0; getElementOffset(index+1) <= elementsEnd; index++ {
+		keyStart, valueStart, end := content.locateElement(index, false)
+		if end > len(content) || keyStart == valueStart {
+			continue
+		}
+		switch key, value := content[keyStart:valueStart], content[valueStart:end]; {
+		case hasValidChecksum(key, value):
+			if elementsEnd = min(elementsEnd, keyStart); schema.IsPrimary(key) {
+				batch = append(batch, decodeRecord(key, value))
+			}
+		case bytes.Equal(key, bucketName) && len(value) > bucketHeaderSize:
+			batch = appendIntactRecords(batch, value[bucketHeaderSize:], schema)
+		}
+	}
+	return batch
+}
