@@ -5,6 +5,10 @@ Found by a model reviewing changed tests: the assertion of each gateway's order 
 - **Cause:** a new gateway took entries before the old one had learned of it, and then both sent runs in turns.
 - **Fix:** peers keep the record that a new one has displaced. The new gateway takes entries once that process has signed a secondary record, and sends none while an earlier process has pending ones. A superseded gateway waits for its queue's last sync before it reports that it has none.
 - **Rejected:** only giving the old gateway priority. While both take entries, the new one can acknowledge `x` and then `y`, which the old one also holds and delivers first.
+- **Faults of the first fix,** found by a model testing it:
+  - A superseded gateway with a full disk reported pending entries without end, and so blocked its successor. It now stops doing so after 32 seals without progress. Counting seals, not batches, keeps the order through a stall of the whole stream. Test: `SupersededGatewayWithFullDiskDoesNotBlockSuccessor`.
+  - A restarted draining gateway was the latest process, and waited for its successor's later entries. It now stores its secondary record, keeps its rank, and becomes active only once it has drained. The first test of this case had compared the keys without their order. Test: `RestartOfSupersededGatewayLetsOtherOneDrain`.
+  - At a rotation the successor's renewal invalidated the draining record, which then counted as drained. That record now holds back the successor until its key is retired. Test: `RotationDuringDrainKeepsOrder`.
 - **What has no fix:** if the old gateway is silent, the new one cannot distinguish a partition from a lost disk. After a lost disk it must take and deliver entries, so in a partition it does too, and overtakes entries that it cannot know. An acknowledgement would have to cover a quorum of disks to change that. The client's remedy is the same in both cases: post again in order.
 - **Test:** the strict assertion of `gateway.TwoGatewaysOfOneFirmLoseAndRepeatNoEntry` failed on 3 of 25 seeds before, and on none of 61 after. Also `gateway.ThreeGatewaysOfOneFirmDeliverInOrderOfAcknowledgement`, and `gateway.KnownIssueEntryOvertakesThoseOfUnreachableGateway` for the remainder.
 - **Cost:** a new gateway's entries wait for the old one's whole backlog. A start takes 7 s instead of about 2 if the previous gateway had another address and is down, or if at most `f` peers answer.

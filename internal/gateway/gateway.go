@@ -208,6 +208,9 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 		return err
 	}
 	gateway.processID = peer.NewProcessID(latest.Number)
+	if record := gateway.identity.record; record != nil && record.Role != peer.RoleActive {
+		gateway.processID = peer.NewProcessID(record.GetStartBatch()) // Its pending entries keep their rank.
+	}
 	if record := gateway.identity.record; record != nil && (record.Member != gateway.Member || record.VerifySignature(gateway.Chain.FindVerifier(record.Batch)) == nil) {
 		return nil
 	}
@@ -277,13 +280,13 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	gateway.server.FetchProof = fetcher.FetchProof
 	services.RegisterGauges()
 	services.AwaitsPredecessor.Store(true)
+	services.IsSuperseded.Store(gateway.identity.record.Role != peer.RoleActive)
 	gateway.server.SetStartError(errors.New("reading the final keys from the stored batches"))
 
 	services.Goroutines.Go(func() { services.Peers.ServePeers(ctx, config.PeerListener) })
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
 	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
 	services.Goroutines.Go(func() { gateway.renewRecords(ctx) })
-	services.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
 	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
 	services.Goroutines.Go(func() { services.TrackCongestion(ctx) })

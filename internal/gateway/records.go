@@ -13,8 +13,22 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// refreshPeriodCount is the timeout, in periods, for the peers' copies of the member's records.
-const refreshPeriodCount = 4
+const (
+	// refreshPeriodCount is the timeout, in periods, for the peers' copies of the member's records.
+	refreshPeriodCount = 4
+	// stuckSealCount is the number of seals, while its stream stands still, after which a superseded gateway no longer holds back its successor.
+	stuckSealCount = 32
+)
+
+// recordState belongs to renewRecords.
+type recordState struct {
+	// isResuming is set while a gateway that was superseded before its restart delivers its pending entries.
+	isResuming bool
+	// missedSealCount counts the headers with a seal since the stream reached appliedBatch.
+	appliedBatch, missedSealCount uint64
+	// awaitedAddress is that of the earlier gateway whose entries this one waits for, or "".
+	awaitedAddress string
+}
 
 // signIdentity returns an identity with this process's record for batch, signed by the node.
 // Its TLS key is new unless it only extends a record of this process, so a start or a rotation revokes every copy of the identity file.
@@ -43,18 +57,49 @@ func (gateway *gateway) hasRotatedSince(record *peer.Record, batch *chain.Batch)
 // renewRecords publishes a record that supersedes those of earlier processes, and keeps it valid until ctx ends.
 // Once it finds the record of a later process, it publishes only secondary records.
 func (gateway *gateway) renewRecords(ctx context.Context) {
+	state := &recordState{isResuming: gateway.IsSuperseded.Load()}
+	if state.isResuming {
+		gateway.Logger.Warn("this gateway was superseded before its restart, so it becomes active only once its pending entries are final")
+	} else if gateway.identity.record.ProcessID == gateway.processID {
+		gateway.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
+	}
 	for batch := range gateway.Chain.IterateLatest(ctx) {
+		gateway.trackProgress(state, batch)
 		active := gateway.Peers.FindOwnRecords().Active
 		needsRenewal := active.ProcessID == gateway.processID && batch.HasMember(gateway.Member) && gateway.hasRotatedSince(&active, batch)
-		isRefreshed := (needsRenewal || gateway.Peers.FindEarlierDrainingGateway() != nil) && gateway.refreshRecords(ctx)
+		isRefreshed := (needsRenewal || state.awaitedAddress != "") && gateway.refreshRecords(ctx)
 		records, batch := gateway.Peers.FindOwnRecords(), gateway.Chain.GetLatest()
 		// A record before the fence may be that of a process that has stopped.
-		if fenceBatch := gateway.FenceBatch.Load(); records.Active.ProcessID != gateway.processID && fenceBatch > 0 && records.Active.Batch >= fenceBatch {
+		switch fenceBatch := gateway.FenceBatch.Load(); {
+		case gateway.IsSuperseded.Load() && !state.isResuming:
+		case records.Active.ProcessID != gateway.processID && fenceBatch > 0 && records.Active.Batch >= fenceBatch:
+			state.isResuming = false
 			gateway.enterSupersededState(ctx, &records.Active)
+		case state.isResuming && len(gateway.Queue.GetSnapshot().Pending) == 0:
+			state.isResuming, gateway.processID = false, peer.NewProcessID(batch.Number)
+			gateway.IsSuperseded.Store(false)
 		}
-		if role, isDue := gateway.selectRole(batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
+		if role, isDue := gateway.selectRole(state, batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
 			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, batch, role))
 		}
+	}
+}
+
+// trackProgress updates state for the latest batch, and logs what delays the member's entries or lets them be overtaken.
+func (gateway *gateway) trackProgress(state *recordState, latest *chain.Batch) {
+	if appliedBatch := gateway.Batches.GetAppliedBatch(); appliedBatch != state.appliedBatch {
+		state.appliedBatch, state.missedSealCount = appliedBatch, 0
+	} else if latest.Header.SealDigest != nil {
+		if state.missedSealCount++; state.missedSealCount == stuckSealCount && gateway.IsSuperseded.Load() {
+			gateway.Logger.Error("this superseded gateway cannot read the stream, so later entries can overtake its pending ones", "applied_batch", appliedBatch)
+		}
+	}
+	earlier := gateway.Peers.FindEarlierDrainingGateway()
+	if earlier == nil {
+		state.awaitedAddress = ""
+	} else if earlier.Address != state.awaitedAddress {
+		state.awaitedAddress = earlier.Address
+		gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", earlier.Address)
 	}
 }
 
@@ -66,20 +111,19 @@ func (gateway *gateway) refreshRecords(ctx context.Context) bool {
 
 // enterSupersededState returns once the queue can no longer grow, so that a record with peer.RoleDrained stays true.
 func (gateway *gateway) enterSupersededState(ctx context.Context, active *peer.Record) {
-	if gateway.IsSuperseded.Swap(true) {
-		return
-	}
+	gateway.IsSuperseded.Store(true)
 	gateway.Queue.RefuseNewKeys(fmt.Errorf("%w: its peer_address=%s", core.ErrSuperseded, active.Address))
+	gateway.AwaitsPredecessor.Store(false)
 	_, _ = gateway.Queue.AddEntries(ctx, nil, nil) // This waits for the sync of the entries that were accepted before.
 	gateway.Logger.Error("a newer gateway of this member has started; this one refuses new entries and delivers its pending ones",
 		"active_peer_address", active.Address, "batch", active.Batch, "pending_count", len(gateway.Queue.GetSnapshot().Pending))
 }
 
 // selectRole returns the role of this process, and whether it needs a new record. isRefreshed states that peers have just confirmed records.
-func (gateway *gateway) selectRole(batch *chain.Batch, records peer.OwnRecords, isRefreshed bool) (role peer.Role, isDue bool) {
+func (gateway *gateway) selectRole(state *recordState, batch *chain.Batch, records peer.OwnRecords, isRefreshed bool) (role peer.Role, isDue bool) {
 	switch role = peer.RoleDrained; {
 	case gateway.IsSuperseded.Load():
-		if len(gateway.Queue.GetSnapshot().Pending) > 0 {
+		if len(gateway.Queue.GetSnapshot().Pending) > 0 && state.missedSealCount < stuckSealCount {
 			role = peer.RoleDraining
 		}
 	case records.Active.ProcessID != gateway.processID:
@@ -98,23 +142,22 @@ func (gateway *gateway) publishRecord(ctx context.Context, batch *chain.Batch, r
 	renewed, err := gateway.signIdentity(ctx, batch, role)
 	if err != nil {
 		return err
-	} else if role == peer.RoleActive {
+	} else if role == peer.RoleActive || gateway.IsSuperseded.Load() {
 		gateway.ReportFailure(core.OperationDisk, gateway.storeIdentity(renewed))
+	}
+	if role == peer.RoleActive && gateway.identity.record.ProcessID != gateway.processID {
+		defer gateway.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
 	}
 	gateway.identity = renewed
 	return gateway.Peers.SetRecord(*renewed.record, renewed.getTLSKey())
 }
 
 // waitForPredecessor clears AwaitsPredecessor once no earlier gateway of the member takes entries, which those of this one could overtake.
-// A gateway that has not reported that by the timeout counts as stopped.
+// It runs once this process has published its first active record. A gateway that has not reported by the timeout counts as stopped.
 func (gateway *gateway) waitForPredecessor(ctx context.Context) {
 	defer gateway.AwaitsPredecessor.Store(false)
 	latest := gateway.Chain.GetLatest()
 	period := latest.Parameters.GetPeriod()
-	// That gateway stops taking entries only once it sees this one's record.
-	for gateway.Peers.FindOwnRecords().Active.ProcessID != gateway.processID && !gateway.IsSuperseded.Load() && ctx.Err() == nil {
-		channels.WaitForDelay(ctx, period/2)
-	}
 	ctx, cancel := context.WithTimeout(ctx, latest.GetRequestTimeout()+refreshPeriodCount*period)
 	defer cancel()
 	for ; ctx.Err() == nil && !gateway.IsSuperseded.Load(); channels.WaitForDelay(ctx, period/2) {

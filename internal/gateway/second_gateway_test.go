@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 // addGateway returns a further gateway of the firm, which is down.
@@ -145,8 +148,9 @@ func TestRestartOfSupersededGatewayLetsOtherOneDrain(t *testing.T) {
 		first.stopGateway()
 		expected = append(expected, second.postBacklog("c")...)
 		c.startAndWait(first)
+		expected = append(expected, first.postBacklog("d")...)
 		c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
-		require.ElementsMatch(c, expected, second.listFinalKeys(1))
+		require.Equal(c, expected, second.listFinalKeys(1))
 		require.Equal(c, document.GatewaySuperseded, second.getStatus().State)
 	})
 }
@@ -167,6 +171,50 @@ func TestRotationDoesNotReactivateGatewayThatWasCutOff(t *testing.T) {
 		setConnected(true)
 		c.waitUntil("the first gateway is superseded", func() bool { return first.getStatus().State == document.GatewaySuperseded })
 		require.True(c, second.isReady())
+	})
+}
+
+func TestRotationDuringDrainKeepsOrder(t *testing.T) {
+	const handoverBatch = 20
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
+	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}, editParameters: editParameters}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		expected := slices.Concat(first.postBacklog("a"), first.postBacklog("b"), first.postBacklog("c"))
+		c.startAndWait(second)
+		_, problem := second.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
+		require.Empty(c, problem)
+		// The first gateway renews its record after the second.
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch-1))
+		first.nodeDelay.Store(int64(3 * period))
+		time.Sleep(4 * period)
+		first.nodeDelay.Store(0)
+		require.NotZero(c, first.getStatus().PendingCount)
+		c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
+		require.Equal(c, append(expected, "later"), second.listFinalKeys(first.member))
+	})
+}
+
+func TestSupersededGatewayWithFullDiskDoesNotBlockSuccessor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		var isFull atomic.Bool
+		first.config.Testing.FaultHook = func(diskfault.Operation, string) error {
+			if isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		c.startAndWait(c.firms...)
+		require.Empty(c, first.postNewEntries(1, 1))
+		isFull.Store(true)
+		c.startAndWait(second)
+		_, problem := second.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
+		require.Empty(c, problem)
+		c.waitUntil("the later entry is final", func() bool { return second.getStatus().PendingCount == 0 })
+		require.Equal(c, 1, first.getStatus().PendingCount)
 	})
 }
 

@@ -66,9 +66,9 @@ type Services struct {
 	// FenceBatch was certified after this process started, or is 0. A run is valid only in its
 	// own batch, so once FenceBatch is applied, every run of an earlier process is decided.
 	FenceBatch atomic.Uint64
-	// IsSuperseded is set, until the process ends, once a later gateway of Member has started.
+	// IsSuperseded is set once a later gateway of Member has started. After a restart it stays set until the pending entries are final.
 	IsSuperseded atomic.Bool
-	// AwaitsPredecessor is set while an earlier gateway of Member may still take entries.
+	// AwaitsPredecessor is set while another gateway of Member may still take entries, unless that has superseded this process.
 	AwaitsPredecessor atomic.Bool
 	// RetainingHandoverBatch is the latest scheduled handover that is known to keep Member.
 	RetainingHandoverBatch atomic.Uint64
@@ -84,7 +84,7 @@ func (services *Services) GetState() string {
 	switch lastRunBatch := services.LastRunBatch.Load(); {
 	case lastRunBatch != nil && services.Batches.GetAppliedBatch() >= *lastRunBatch:
 		return document.GatewayLeft
-	case services.IsSuperseded.Load():
+	case services.IsSuperseded.Load() && !services.AwaitsPredecessor.Load():
 		return document.GatewaySuperseded
 	case lastRunBatch != nil && services.HasPassedFence() && !services.AwaitsPredecessor.Load():
 		return document.GatewayLeaving

@@ -24,10 +24,11 @@ const (
 	// maxSecondaryCount is the number of superseded gateways of one member that peers accept at a time.
 	maxSecondaryCount = 3
 	// SecondaryBatchCount is the number of certified batches for which the record of a superseded gateway is valid.
-	SecondaryBatchCount = 32
-	maxAddressSize      = 260
-	maxRecordListSize   = 2 + maxRecordCount*(120+maxAddressSize)
-	maxRecordCount      = 2 * protocol.MaxMemberCount
+	SecondaryBatchCount   = 32
+	processRandomBitCount = 24
+	maxAddressSize        = 260
+	maxRecordListSize     = 2 + maxRecordCount*(120+maxAddressSize)
+	maxRecordCount        = 2 * protocol.MaxMemberCount
 )
 
 var errRetiredKey = errors.New("record has expired, or is signed by a retired identity key")
@@ -64,9 +65,11 @@ type Record struct {
 
 // NewProcessID returns a random id that exceeds those of the processes with an earlier startBatch.
 func NewProcessID(startBatch uint64) uint64 {
-	const randomBitCount = 24
-	return startBatch<<randomBitCount | rand.Uint64N(1<<randomBitCount)
+	return startBatch<<processRandomBitCount | rand.Uint64N(1<<processRandomBitCount)
 }
+
+// GetStartBatch returns the argument of [NewProcessID] for the process of record.
+func (record *Record) GetStartBatch() uint64 { return record.ProcessID >> processRandomBitCount }
 
 // Transcode implements [codec.Value].
 func (record *Record) Transcode(c *codec.Codec) {
@@ -212,16 +215,19 @@ func (directory *directory) hasRetiredKey(record *verifiedRecord) bool {
 	return record.setNumber < oldestSet.Number && (member == nil || member.KeySequence != record.keySequence)
 }
 
+// hasExpired applies to a secondary record. A former member cannot renew that, and needs it to learn the outcome of its entries.
+func (directory *directory) hasExpired(secondary *verifiedRecord) bool {
+	batch := min(directory.getLatestBatch(), directory.findLastBatch(secondary.Member))
+	return batch-min(batch, secondary.Batch) >= SecondaryBatchCount || directory.hasRetiredKey(secondary)
+}
+
 // listValidRecords returns the records of held that authorize their TLS keys. The active one is first.
 func (directory *directory) listValidRecords(held memberRecords) (valid []Record) {
 	if held.active != nil && !directory.hasRetiredKey(held.active) {
 		valid = append(valid, held.active.Record)
 	}
 	for _, secondary := range held.secondaries {
-		// A former member cannot renew its record, and needs it to learn the outcome of its entries.
-		batch := min(directory.getLatestBatch(), directory.findLastBatch(secondary.Member))
-		isExpired := batch-min(batch, secondary.Batch) >= SecondaryBatchCount
-		if hasOlderKey := held.active != nil && secondary.keySequence < held.active.keySequence; !isExpired && !hasOlderKey && !directory.hasRetiredKey(secondary) {
+		if hasOlderKey := held.active != nil && secondary.keySequence < held.active.keySequence; !hasOlderKey && !directory.hasExpired(secondary) {
 			valid = append(valid, secondary.Record)
 		}
 	}

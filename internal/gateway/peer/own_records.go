@@ -9,10 +9,11 @@ import (
 
 // OwnRecords holds the newest known records of this gateway's member, from any process.
 type OwnRecords struct {
+	// Active is the zero value while none is known.
 	Active Record
 	// Predecessor is the active record before Active if that has another address, or else nil.
 	Predecessor *Record
-	// Secondaries holds the valid records of superseded processes.
+	// Secondaries holds the unexpired records of superseded processes, also if Active has a newer identity key.
 	Secondaries []Record
 }
 
@@ -24,10 +25,18 @@ func (records OwnRecords) FindSecondary(processID uint64) *Record {
 	return nil
 }
 
-// FindOwnRecords requires an earlier call of SetRecord with an active record.
+// FindOwnRecords returns what the directory holds. It asks no peer.
 func (network *Network) FindOwnRecords() OwnRecords {
 	held := network.directory.findRecords(network.options.Member)
-	records := OwnRecords{Active: held.active.Record, Secondaries: network.directory.listSecondaries(held)}
+	var records OwnRecords
+	if held.active != nil {
+		records.Active = held.active.Record
+	}
+	for _, secondary := range held.secondaries {
+		if !network.directory.hasExpired(secondary) {
+			records.Secondaries = append(records.Secondaries, secondary.Record)
+		}
+	}
 	if held.predecessor != nil {
 		records.Predecessor = &held.predecessor.Record
 	}
