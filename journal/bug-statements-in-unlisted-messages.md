@@ -10,6 +10,7 @@ A cited seal was also dropped if it preceded the header of its batch.
 
 **Fix.** `ListCarried` is the one list, and the test fails for any signature that it omits, unless that is named as one that conflicts with nothing.
 The back-fill reports only the certificates that the archive did not store, because a refetch has millions.
+A recovery reply returns the member's own statement unverified, so that one is skipped: an invalid one from a compromised node would make the honest sender an offender.
 
 | Cost that had kept sums out | Answer |
 | --- | --- |

@@ -15,6 +15,8 @@ type Carried struct {
 	// batch is the sealed batch or, with isDue, the one whose header records the seal.
 	batch uint64
 	isDue bool
+	// isReturned marks what an honest sender has from this member, holds as evidence itself, and has not verified.
+	isReturned bool
 }
 
 // IsCited reports whether the sender does not vouch for the statement, which therefore costs a check before it is stored.
@@ -63,7 +65,9 @@ func ListCarried(body wire.Body) []Carried {
 	case *wire.VoteSum:
 		list.addSigned(&body.SignedStatement)
 	case *wire.RecoveryReply:
-		list.addSigned(body.LatestStatement)
+		if list.addSigned(body.LatestStatement); len(list) > 0 {
+			list[0].isReturned = true
+		}
 	case *wire.ProofOffer:
 		list.addEvidence(body.Evidence)
 	case *wire.Chain:

@@ -133,3 +133,13 @@ func TestEqualTurnoutSumsAreStoredOnce(t *testing.T) {
 	c.sendStatement(0, skip, node)
 	c.requireProofs([]int{0})
 }
+
+// A compromised node of this member may have sent the invalid proposal that an honest peer returns.
+func TestOwnInvalidStatementInARecoveryReplyBlamesNobody(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	node, forged := c.nodes[0], c.signStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1))
+	forged.Signers = protocol.NewBitmap(4, int(node.id))
+	deliverMessage(2, &wire.RecoveryReply{LatestStatement: forged}, node)
+	c.runFor(proofTimeout)
+	require.False(t, node.isOffender(2))
+}

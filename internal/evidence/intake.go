@@ -75,10 +75,19 @@ func (in *intake) addCarried(now time.Duration, source Source, from protocol.Mem
 			in.addCitedSeal(from, carried)
 			continue
 		}
+		if carried.isReturned && in.isOwn(carried.received.Certificate) {
+			continue
+		}
 		received := *carried.received
 		received.From = from
 		in.addReceived(&received)
 	}
+}
+
+// isOwn reports whether signed has no signer but this member. An unknown member set may be such a case.
+func (in *intake) isOwn(signed *protocol.SignedStatement) bool {
+	verifier := in.findSignersVerifier(signed)
+	return signed.Signers.CountMembers() == 1 && (verifier == nil || verifier.MemberSet.ListIDs(signed.Signers)[0] == in.config.Self)
 }
 
 // addCitedSeal takes a seal as one of the certified header of its batch, as the voting rules do.
