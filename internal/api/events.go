@@ -81,7 +81,9 @@ type subscriber struct {
 	claimSequence uint64
 	// claimedRound is the highest round that was sent as leaderless and not final.
 	claimedRound uint64
-	// isReportedStale is set if the last status event was that of a stale node.
+	// isAwaitingGap is set while the next batch has not been fetched, although the node has later ones.
+	isAwaitingGap bool
+	// isReportedStale is set if the last status event was that of a stale node, or of such a wait.
 	isReportedStale bool
 	// retainedIndex is the index of the next retained event.
 	retainedIndex int
@@ -163,7 +165,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 			events = current.RetainedEvents[s.retainedIndex]()
 			s.retainedIndex++
 		}
-		if events == nil && s.isReportedStale == status.IsCurrent() {
+		if events == nil && s.isReportedStale == s.isCurrent(status) {
 			events = s.takeStatusEvent(status)
 		}
 		if events != nil {
@@ -217,9 +219,11 @@ func (s *subscriber) waitForChange(ctx context.Context, changed <-chan struct{})
 	return nil
 }
 
+func (s *subscriber) isCurrent(status nodeView) bool { return status.IsCurrent() && !s.isAwaitingGap }
+
 func (s *subscriber) takeStatusEvent(status nodeView) []byte {
-	s.isReportedStale = !status.IsCurrent()
-	return sse.AppendEvent(nil, document.EventStatus, document.Encode(document.StreamStatus{IsCurrent: status.IsCurrent(), Batch: s.server.config.Feed.GetLatestBatch()}))
+	s.isReportedStale = !s.isCurrent(status)
+	return sse.AppendEvent(nil, document.EventStatus, document.Encode(document.StreamStatus{IsCurrent: !s.isReportedStale, Batch: s.server.config.Feed.GetLatestBatch()}))
 }
 
 // coalesceEvents joins the results of takeEvents while the stream is behind the latest batch. It copies none that is alone.
@@ -250,6 +254,7 @@ func (s *subscriber) takeEvents(current *feed.Snapshot, status nodeView) ([]byte
 		s.nextBatch, s.isAwaitingCatchUp = max(s.nextBatch, s.server.config.Feed.GetLatestBatch()), false
 	}
 	r, err := s.server.config.Feed.GetRecord(s.nextBatch)
+	s.isAwaitingGap = errors.Is(err, feed.ErrNotFetched)
 	switch {
 	case err == nil:
 		s.nextBatch++
@@ -257,7 +262,7 @@ func (s *subscriber) takeEvents(current *feed.Snapshot, status nodeView) ([]byte
 			return r.GetEventsWithoutSeal()
 		}
 		return r.GetEvents()
-	case errors.Is(err, feed.ErrNotFetched):
+	case s.isAwaitingGap:
 		return nil, nil
 	case !errors.Is(err, feed.ErrNotCertified):
 		return nil, err

@@ -133,10 +133,12 @@ func TestStreamWaitsForBackFill(t *testing.T) {
 	node.PublishCertificates(chain[0])
 	node.PublishCertificates(chain[20:]...)
 	requireEvents(t, events, listEvents(1, 1)...)
+	require.Contains(t, <-events, `status: {"current":false`)
 	for _, certificate := range slices.Backward(chain[1:20]) {
 		node.StoreCertificates(certificate)
 	}
 	requireEvents(t, events, listEvents(2, len(chain))...)
+	require.Contains(t, <-events, `status: {"current":true`)
 }
 
 func TestStreamWithoutPositionOmitsCatchUp(t *testing.T) {

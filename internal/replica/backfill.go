@@ -138,7 +138,9 @@ func (service *Backfill) RepairGaps(ctx context.Context) {
 			service.config.notifyUnstored(answered.peer, listUnstored(answered.certificates, gaps, service.config.Archive.ListGaps()), true)
 			service.refreshGaps()
 		}
-		var due, verificationDue <-chan time.Time
+		// A read can turn a damaged record into a gap, and without commits nothing calls CheckGaps.
+		var verificationDue <-chan time.Time
+		dueDelay := newPeerCheckInterval * service.config.getPeriod()
 		gap := service.selectNextGap()
 		if (gap == nil || !gap.nextPassAt.IsZero() && !gap.hasProgress) && service.config.Archive.HasUnverified() {
 			verificationDue = time.After(time.Until(service.nextVerificationAt))
@@ -148,12 +150,12 @@ func (service *Backfill) RepairGaps(ctx context.Context) {
 				service.advanceRepair(gap)
 				continue
 			}
-			due = time.After(time.Until(gap.dueAt))
+			dueDelay = time.Until(gap.dueAt)
 		}
 		select {
 		case <-ctx.Done():
 		case <-service.wake:
-		case <-due:
+		case <-time.After(dueDelay):
 		case <-verificationDue:
 			service.verifyNextRun()
 		}
@@ -305,8 +307,8 @@ func (service *Backfill) handleResponse(response *fetch) {
 	gap, certificates, period, startTime := response.gap, response.certificates, service.config.getPeriod(), time.Now()
 	hasNewestBatch := len(certificates) > 0 && certificates[0].Header.Batch == response.newestBatch
 	if hasNewestBatch {
-		transferTime := response.answeredAt.Sub(response.sentAt) - service.config.Peers.GetRoundTrip(response.peer)
-		service.window.recordResponse(period, transferTime, len(certificates))
+		roundTrip := service.config.Peers.GetRoundTrip(response.peer)
+		service.window.recordResponse(period, roundTrip, response.answeredAt.Sub(response.sentAt)-roundTrip, len(certificates))
 	}
 	switch {
 	case service.gaps[gap.From] != gap || response.newestBatch != gap.To:

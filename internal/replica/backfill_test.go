@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -277,4 +278,34 @@ func BenchmarkBackfill(b *testing.B) {
 		b.StartTimer()
 		require.True(b, service.storeChain(response))
 	}
+}
+
+// Each response has a round trip of 200 ms, and up to 40 ms of jitter each way.
+func TestJitterDoesNotShrinkWindow(t *testing.T) {
+	const period, roundTrip, maxJitter, responseCount = 500 * time.Millisecond, 200 * time.Millisecond, 40 * time.Millisecond, 100
+	window, random, batchCount := transferWindow{size: urgentBatchCount}, rand.New(rand.NewPCG(1, 1)), 0
+	for range responseCount {
+		batchCount += window.size
+		window.recordResponse(period, roundTrip, time.Duration(random.Int64N(int64(maxJitter))+random.Int64N(int64(maxJitter))), window.size)
+	}
+	require.GreaterOrEqual(t, batchCount, 2*responseCount*urgentBatchCount)
+}
+
+func TestGapThatAppearsWithoutCommitIsRepaired(t *testing.T) {
+	network, chain := getTestChain()
+	requester, source := newTestConfig(t, network.Trust, chain[:2]), newTestConfig(t, network.Trust, chain[:5])
+	synctest.Test(t, func(t *testing.T) {
+		var server *HistoryServer
+		requester.Peers = &fakePeers{linked: []protocol.MemberID{1}, send: func(_ protocol.MemberID, body wire.Body) { server.HandleMessage(0, body) }}
+		service := NewBackfill(requester)
+		source.Peers = &fakePeers{send: func(_ protocol.MemberID, body wire.Body) { service.HandleMessage(1, body) }}
+		server = NewHistoryServer(source)
+		go server.ServeRequests(t.Context())
+		go service.RepairGaps(t.Context())
+		synctest.Wait()
+		require.NoError(t, requester.Archive.PutCertificate(chain[4]))
+		require.NotEmpty(t, requester.Archive.ListGaps())
+		time.Sleep(5 * time.Second)
+		require.Empty(t, requester.Archive.ListGaps())
+	})
 }
