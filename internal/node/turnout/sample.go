@@ -1,6 +1,7 @@
 package turnout
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
@@ -25,8 +26,8 @@ var sampledTypes = []protocol.StatementType{protocol.TypeCommit, protocol.TypeSk
 type sample struct {
 	verifier *protocol.Verifier
 	round    uint64
-	// age counts ticks.
-	age int
+	// age counts the ticks since startTick, until the sample is complete.
+	startTick, age int
 	// pendingAggregators holds those aggregators whose sum has not arrived.
 	aggregators, pendingAggregators []protocol.MemberID
 	// sums holds the verified sums, and voteCounts the number of them that contain each member index.
@@ -58,7 +59,7 @@ func drawAggregators(verifier *protocol.Verifier, round uint64, count int) (ids 
 func (tracker *Tracker) advanceTick() {
 	tracker.startDueSample(tracker.config.GetVerifier())
 	current := tracker.sample
-	if current == nil {
+	if current == nil || current.age >= sampleTickCount {
 		return
 	}
 	for _, voteType := range sampledTypes {
@@ -75,11 +76,28 @@ func (tracker *Tracker) advanceTick() {
 	}
 	current.age++
 	current.pendingAggregators = slices.DeleteFunc(current.pendingAggregators, tracker.processSum)
+	if current.age == sampleTickCount {
+		tracker.completeSample()
+	}
+}
+
+// completeSample adds the current sample to the window.
+func (tracker *Tracker) completeSample() {
+	complete := tracker.sample
+	if len(complete.sums) > 0 && tracker.config.RecordVote != nil {
+		for index, voteCount := range complete.voteCounts {
+			tracker.config.RecordVote(complete.verifier.MemberSet.Members[index].ID, 2*voteCount > len(complete.sums))
+		}
+	}
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.window = append(tracker.window[max(0, len(tracker.window)+1-windowLength):], complete)
 }
 
 // startDueSample samples the round in which this member is stalled, or else the latest certified multiple of the stride.
 func (tracker *Tracker) startDueSample(verifier *protocol.Verifier) {
 	tracker.mutex.Lock()
+	tracker.tick++
 	tracker.skipAge++
 	tracker.commitAge++
 	isStalled := tracker.commitAge >= stallTickCount
@@ -111,25 +129,20 @@ func (tracker *Tracker) startDueSample(verifier *protocol.Verifier) {
 
 func (tracker *Tracker) startSample(verifier *protocol.Verifier, round uint64, count int) {
 	aggregators := drawAggregators(verifier, round, count)
-	previous := tracker.sample
-	if previous != nil && len(previous.sums) > 0 && tracker.config.RecordVote != nil {
-		for index, voteCount := range previous.voteCounts {
-			tracker.config.RecordVote(previous.verifier.MemberSet.Members[index].ID, 2*voteCount > len(previous.sums))
-		}
-	}
-	tracker.sample = &sample{
-		verifier: verifier, round: round, aggregators: aggregators, pendingAggregators: slices.Clone(aggregators), voteCounts: make([]int, verifier.GetMemberCount()),
+	if previous := tracker.sample; previous != nil && previous.age < sampleTickCount {
+		tracker.completeSample()
 	}
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	if previous != nil {
-		tracker.window = append(tracker.window[max(0, len(tracker.window)+1-windowLength):], previous)
+	tracker.sample = &sample{
+		verifier: verifier, round: round, startTick: tracker.tick,
+		aggregators: aggregators, pendingAggregators: slices.Clone(aggregators), voteCounts: make([]int, verifier.GetMemberCount()),
 	}
-	certificateAges := make(map[protocol.MemberID]int, verifier.GetMemberCount())
+	certificateTicks := make(map[protocol.MemberID]int, verifier.GetMemberCount())
 	for _, member := range verifier.MemberSet.Members {
-		certificateAges[member.ID] = tracker.certificateAges[member.ID] + 1
+		certificateTicks[member.ID] = cmp.Or(tracker.certificateTicks[member.ID], tracker.tick)
 	}
-	tracker.certificateAges = certificateAges
+	tracker.certificateTicks = certificateTicks
 }
 
 func getVote(message *wire.Message) *wire.Vote { return message.Body.(*wire.Vote) }

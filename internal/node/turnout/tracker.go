@@ -27,6 +27,8 @@ const (
 	repeatTick, aggregateTick = 1, 4
 	// windowLength is the number of complete samples on which a result rests.
 	windowLength = 4
+	// maxSampleAge ends the use of a sample that is not the latest, because samples are rounds apart, and so follow the pace.
+	maxSampleAge = (windowLength + 1) * sampleTickCount
 )
 
 // Config holds the dependencies of a [Tracker].
@@ -59,15 +61,17 @@ type Tracker struct {
 	sampledCommit protocol.Statement
 	// skipAge is the number of ticks since this member's latest skip vote, and commitAge since the latest commit certificate.
 	skipAge, commitAge int
-	// certificateAges holds the number of samples that have begun since each member's latest vote in a certificate, or since it joined.
-	certificateAges map[protocol.MemberID]int
+	// tick counts the ticks since the start.
+	tick int
+	// certificateTicks holds the tick of each member's latest vote in a certificate, or of the first sample after it joined.
+	certificateTicks map[protocol.MemberID]int
 	// window holds the latest complete samples, which no longer change.
 	window []*sample
 }
 
 // NewTracker returns a tracker. The caller runs [Tracker.RunSamples].
 func NewTracker(config Config) *Tracker {
-	return &Tracker{config: config, votes: make(map[voteKey]*wire.Message), sums: make(map[protocol.MemberID]*wire.VoteSum)}
+	return &Tracker{config: config, votes: make(map[voteKey]*wire.Message), sums: make(map[protocol.MemberID]*wire.VoteSum), certificateTicks: make(map[protocol.MemberID]int)}
 }
 
 // IsVoteMissing reports whether member id is in no recent certificate, and in at most half of the verified sums of the window.
@@ -75,12 +79,19 @@ func (tracker *Tracker) IsVoteMissing(id protocol.MemberID) bool {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	var voteCount, sumCount int
-	for _, complete := range tracker.window {
-		if index, isMember := complete.verifier.MemberSet.FindIndex(id); isMember {
+	for sampleIndex, complete := range tracker.window {
+		isRecent := tracker.tick-complete.startTick <= maxSampleAge || sampleIndex == len(tracker.window)-1
+		if index, isMember := complete.verifier.MemberSet.FindIndex(id); isMember && isRecent {
 			voteCount, sumCount = voteCount+complete.voteCounts[index], sumCount+len(complete.sums)
 		}
 	}
-	return tracker.certificateAges[id] > windowLength && 2*voteCount <= sumCount
+	certificateTick, isKnown := tracker.certificateTicks[id]
+	certificateLifetime := windowLength * sampleTickCount
+	// A liar can sign one certificate, such as a lying coordinator's, and withhold every other vote.
+	if sumCount > 0 && tracker.tick > certificateLifetime {
+		certificateLifetime = sampleTickCount
+	}
+	return isKnown && tracker.tick-certificateTick >= certificateLifetime && 2*voteCount <= sumCount
 }
 
 // ObserveMessage sees each message that a link has authenticated as sent by from.
@@ -140,6 +151,6 @@ func (tracker *Tracker) recordSigners(verifier *protocol.Verifier, signers proto
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	for index := range signers.IterateIndexes() {
-		delete(tracker.certificateAges, verifier.MemberSet.Members[index].ID)
+		tracker.certificateTicks[verifier.MemberSet.Members[index].ID] = tracker.tick
 	}
 }

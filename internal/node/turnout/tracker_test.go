@@ -177,3 +177,32 @@ func TestHeldCommitVoteIsNeverSent(t *testing.T) {
 		require.Zero(t, sentCount, name)
 	}
 }
+
+func TestMemberIsMissingWithinOneMinuteAtLowPace(t *testing.T) {
+	const stride, ticksPerSample = 20, 3 * sampleTickCount
+	c, round := newCluster(t), uint64(0)
+	runSamples := func(sampleCount int, buildMessage func(protocol.Statement, int) *wire.Message) {
+		for range sampleCount {
+			round += stride
+			c.runSample(round, buildMessage)
+			c.advanceTicks(ticksPerSample - sampleTickCount)
+		}
+	}
+	runSamples(windowLength, c.signVote)
+	c.requireNonvoters(t)
+	runSamples(1, func(protocol.Statement, int) *wire.Message { return &wire.Message{Body: &wire.HealthReport{}} })
+	c.requireNonvoters(t, 8, 9)
+}
+
+func TestOneCertificateOutweighsSumsOnlyBriefly(t *testing.T) {
+	const stride, lastRound = 20, 20 * (windowLength + 1)
+	c, withholdVote := newCluster(t), func(protocol.Statement, int) *wire.Message { return &wire.Message{Body: &wire.HealthReport{}} }
+	for round := uint64(stride); round <= lastRound; round += stride {
+		c.runSample(round, withholdVote)
+	}
+	c.recordCertificate(protocol.TypeCommit, lastRound+1, 3, 4, 5, 6, 7, 8, 9)
+	c.advanceTicks(1)
+	c.requireNonvoters(t)
+	c.runSample(lastRound+stride, withholdVote)
+	c.requireNonvoters(t, 8, 9)
+}
