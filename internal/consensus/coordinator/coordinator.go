@@ -2,6 +2,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -154,7 +155,8 @@ func (c *Coordinator) buildNewProposal() *ownProposal {
 		return nil
 	}
 	inputs := c.payload.FindLowestInputs(listAnchors(c.current))
-	if inputs.AddInputs(c.payload.GetInputs()); inputs.Ticket == nil {
+	inputs.AddInputs(c.payload.GetInputs())
+	if inputs.Ticket = cmp.Or(inputs.Ticket, c.payload.Tickets.GetLastResort()); inputs.Ticket == nil {
 		return nil
 	}
 	stampRoots, leafIndexes := c.listStampRoots()

@@ -148,11 +148,16 @@ func (t *Tickets) VerifyEligible(claim protocol.TicketClaim) *verify.Ticket {
 // GetLowest returns the lowest known ticket for the next batch, or nil, and whether this member has drawn its own.
 func (t *Tickets) GetLowest() (lowest *verify.Ticket, isDrawn bool) {
 	current := t.findElection(t.member.Child.Batch)
-	if current.lowest == nil && !t.member.IsConvicted(t.member.Self.ID) {
-		// A member that stands out cites its own as a last resort, so that a batch always has a leader.
-		return current.own, current.isDrawn
-	}
 	return current.lowest, current.isDrawn
+}
+
+// GetLastResort returns this member's own ticket for the next batch, even if it stands out, or nil if that cannot win.
+// A coordinator uses it if no anchor cites a ticket, so that a batch always has a leader.
+func (t *Tickets) GetLastResort() *verify.Ticket {
+	if t.member.IsConvicted(t.member.Self.ID) {
+		return nil
+	}
+	return t.findElection(t.member.Child.Batch).own
 }
 
 func (current *election) addTicket(ticket *verify.Ticket) {

@@ -11,7 +11,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-func TestMemberThatStandsOutLeadsOnlyBatchesWhoseAnnouncementsItMissed(t *testing.T) {
+func TestMemberThatStandsOutLeadsNoBatchWhoseAnnouncementsItMissed(t *testing.T) {
 	t.Parallel()
 	scenario := enableGateways(NewHealthyScenario(1, 4))
 	scenario.AbsentGatewayCount, scenario.FaultDuration = 1, 40*time.Second
@@ -32,6 +32,22 @@ func TestMemberThatStandsOutLeadsOnlyBatchesWhoseAnnouncementsItMissed(t *testin
 		}
 	}
 	t.Logf("batchCount=%d ledCountsByLoss=%v", len(sealed)+len(void), ledCounts)
-	require.Positive(t, ledCounts[true])
+	require.Greater(t, len(sealed)+len(void), 30)
+	require.Zero(t, ledCounts[true])
 	require.Zero(t, ledCounts[false])
+}
+
+func TestBatchesGoOnWhileEveryMemberStandsOut(t *testing.T) {
+	t.Parallel()
+	// The oracle expects no ticket from a member without a gateway. While no gateway runs, only the setting keeps it out.
+	scenario := enableGateways(NewHealthyScenario(1, 4))
+	scenario.AbsentGatewayCount = 4
+	s := New(scenario)
+	s.scheduleBeforeHeal(time.Second, func() {
+		for _, m := range s.listMembers((*member).isHonest) {
+			m.processes[0].engine.SetStandingOut(true)
+		}
+	})
+	_, err := s.Run()
+	require.NoError(t, err)
 }
