@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -26,6 +27,43 @@ type Channel struct {
 // LoadTLSConfig reads the files, and returns a configuration for mutual TLS in either role.
 func (channel Channel) LoadTLSConfig() (*tls.Config, error) {
 	return new(ChannelReloader).LoadTLSConfig(channel, slog.Default())
+}
+
+// CheckCertificates returns the certificate of this end, and an error unless it and a trusted one would pass a handshake now.
+// An open connection outlives both. The certificate is nil if a file cannot be loaded.
+func (channel Channel) CheckCertificates() (*tls.Certificate, error) {
+	var loaded ChannelReloader
+	if _, err := loaded.LoadTLSConfig(channel, slog.Default()); err != nil {
+		return nil, err
+	}
+	ownUsage, peerUsage := x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth
+	if channel.requiresListedPeer {
+		ownUsage, peerUsage = peerUsage, ownUsage
+	}
+	if err := checkUsage(loaded.certificate.Leaf, ownUsage); err != nil {
+		return loaded.certificate, fmt.Errorf("%s: %w", channel.CertificateFile, err)
+	}
+	var failures []error
+	for _, encoded := range loaded.listed {
+		trusted, err := x509.ParseCertificate(encoded)
+		if err == nil {
+			if err = checkUsage(trusted, peerUsage); err == nil {
+				return loaded.certificate, nil
+			}
+		}
+		failures = append(failures, err)
+	}
+	return loaded.certificate, fmt.Errorf("%s has no usable certificate: %w", channel.TrustedFile, errors.Join(failures...))
+}
+
+// checkUsage verifies the validity period and the extended key usage of certificate alone.
+func checkUsage(certificate *x509.Certificate, usage x509.ExtKeyUsage) error {
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		return fmt.Errorf("expected a certificate that is valid now for %v: %w", usage, err)
+	}
+	return nil
 }
 
 func (channel Channel) buildTLSConfig(certificate tls.Certificate, trusted *x509.CertPool, listed [][]byte) *tls.Config {

@@ -109,3 +109,31 @@ func TestListedNodeCertificateNeedsNoListedIssuer(t *testing.T) {
 	go func() { _, _ = io.Copy(io.Discard, tls.Client(client, tlsConfig)) }()
 	require.NoError(t, tls.Server(bufferedPipe{server, bufio.NewReader(server)}, tlsConfig).HandshakeContext(t.Context()))
 }
+
+func TestChannelCheckRefusesCertificatesThatFailHandshake(t *testing.T) {
+	writeCertificate := func(lifetime time.Duration, usages ...x509.ExtKeyUsage) string {
+		authority, _, keyPEM := createAuthority(t, nil)
+		template := &x509.Certificate{NotAfter: time.Now().Add(lifetime), ExtKeyUsage: usages}
+		encoded, err := x509.CreateCertificate(rand.Reader, template, template, authority.Leaf.PublicKey, authority.PrivateKey)
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "pair.pem")
+		require.NoError(t, os.WriteFile(path, append(keyPEM, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})...), 0o600))
+		return path
+	}
+	client, server, expired := writeCertificate(time.Hour, x509.ExtKeyUsageClientAuth), writeCertificate(time.Hour, x509.ExtKeyUsageServerAuth), writeCertificate(-time.Hour)
+	for index, test := range []struct {
+		own, trusted  string
+		isSigner      bool
+		expectedError string
+	}{
+		{client, server, false, ""}, {server, client, true, ""},
+		{server, server, false, "clientAuth"}, {client, client, true, "serverAuth"}, {client, expired, false, "expired"}, {expired, client, true, "expired"},
+	} {
+		_, err := Channel{CertificateFile: test.own, KeyFile: test.own, TrustedFile: test.trusted, requiresListedPeer: test.isSigner}.CheckCertificates()
+		if test.expectedError == "" {
+			require.NoError(t, err, "index=%d", index)
+		} else {
+			require.ErrorContains(t, err, test.expectedError, "index=%d", index)
+		}
+	}
+}

@@ -256,11 +256,11 @@ func (c *setupChecker) checkCredentials() (string, error) {
 
 func (c *setupChecker) checkChannel(channel config.Channel) {
 	c.runCheck("signer channel", func() (string, error) {
-		tlsConfig, err := channel.LoadTLSConfig()
+		certificate, err := channel.CheckCertificates()
 		if err != nil {
 			return "", err
 		}
-		return checkExpiry(&tlsConfig.Certificates[0])
+		return checkExpiry(certificate)
 	})
 }
 

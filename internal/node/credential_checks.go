@@ -33,8 +33,8 @@ func (c *credentials) reloadAndCheckLocal() error {
 	err := c.loadFiles()
 	err = c.checks.RecordResult("api", credentialcheck.GetExpiry(c.certificate.Load()), err)
 	if c.config.Signer != nil {
-		channel, channelErr := c.config.Signer.Channel.LoadTLSConfig()
-		return errors.Join(err, c.checks.RecordResult("signer_channel", credentialcheck.GetConfigExpiry(channel), channelErr))
+		channel, channelErr := c.config.Signer.Channel.CheckCertificates()
+		return errors.Join(err, c.checks.RecordResult("signer_channel", credentialcheck.GetExpiry(channel), channelErr))
 	}
 	if identity := c.checks.identity.Load(); identity != nil {
 		return errors.Join(err, c.checks.RecordResult("keys", time.Time{}, identity.CheckKeyFile()))

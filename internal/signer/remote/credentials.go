@@ -41,8 +41,8 @@ func (p *process) checkCredentials(result *response) {
 	select {
 	case <-time.After(credentialTimeout):
 	case checked := <-p.credentialReads.DoChan("", func() (any, error) {
-		tlsConfig, err := p.config.Channel.LoadTLSConfig()
-		return credentialcheck.GetConfigExpiry(tlsConfig), errors.Join(err, p.checkKeyFile())
+		certificate, err := p.config.Channel.CheckCertificates()
+		return credentialcheck.GetExpiry(certificate), errors.Join(err, p.checkKeyFile())
 	}):
 		result.unixMillis, fault = checked.Val.(time.Time).UnixMilli(), checked.Err
 	}
