@@ -28,3 +28,7 @@ so the horizon reaches the next set. Requiring new witnesses after every handove
 
 Two ideas fail for that reason (reasoned, not built). The age of the chain shows nothing, because a quorum certifies any time and a network may start late.
 A receipt for a fresh nonce is signed by the same quorum. A full second copy of `handovers.log` would work as well as the number, but grows without a limit beside the keys.
+
+A third idea (reasoned, not built) is to sign nothing with a lost log until the operator supplies `member.set`, which the first start would write with set 0.
+Every documented backup would then hold that file, so one from before the handover would be exposed exactly as today. It would protect only a restore of the keys alone,
+and stall the restore of each earlier backup of a network that has had no handover.

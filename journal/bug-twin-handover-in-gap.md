@@ -8,5 +8,6 @@ Found by a model testing [forged replacements](bug-forged-replacement-handover.m
 - **Rejected (reasoned, not built):** archiving each handover's batch at once. Pruning removes it, and a new observer would archive a twin.
 - **Tests:** `observer.StoredHashRefutesTwinHandoverInGap`, `DamagedHandoverHashesAreIgnoredAndRewritten`.
 - **Cost:** each handover rewrites that file, which has 32 bytes for each.
-- **Open:** a directory without that hash trusts the first valid handover, as a new one does. `KnownIssueTwinHandoverInGapMisleadsObserver` now deletes the file too.
+- **Without that hash:** the first valid handover was still trusted. Now the source must supply a bundle whose hashes link it to the latest stored header (`observer.TwinHandoverInGapNeedsHistoryProof`).
+  The first certificate of the next set would not suffice, because that set's keys may have leaked too. If every source has pruned the handover's batch, the operator must restore `handovers.log`. A new directory trusts the first valid handover.
 - **Follow-up:** the hashes were [ignored without the archive](bug-handover-hashes-ignored-without-archive.md).

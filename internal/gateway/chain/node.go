@@ -78,12 +78,19 @@ func (node ClientNode) WatchCertificates(ctx context.Context, handleCertificate 
 	defer poller.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var hasProgress atomic.Bool
+	var hasProgress, hasStarted atomic.Bool
 	if !publishRemoval() {
 		poller.Go(func() {
 			for channels.WaitForDelay(ctx, handoverPollInterval) {
 				if !hasProgress.Swap(false) && node.FollowHandovers(ctx) == nil && publishRemoval() {
 					return
+				} else if hasStarted.Load() {
+					continue
+				}
+				// Nor does the next certificate come in a stall, in which the gateway must still serve what it has stored.
+				if certificate, err := node.getLastHeldCertificate(ctx); err == nil {
+					hasStarted.Store(true)
+					publishCertificate(certificate)
 				}
 			}
 		})
@@ -93,12 +100,22 @@ func (node ClientNode) WatchCertificates(ctx context.Context, handleCertificate 
 			return nil
 		}
 		hasProgress.Store(true)
+		hasStarted.Store(true)
 		certificate, latest := event.Certificate.GetDecoded(), trust.GetLatestVerifier()
 		if publishCertificate(certificate); certificate.Header.MemberSetHash == latest.MemberSetHash && latest.IsHandover(&certificate.Header) {
 			_ = node.FollowHandovers(ctx) // A leaver needs the next set to serve joiners. For others, the next certificate repeats this.
 		}
 		return nil
 	})
+}
+
+// getLastHeldCertificate uses the number in the status, because a stale node refuses to name a latest batch.
+func (node ClientNode) getLastHeldCertificate(ctx context.Context) (*protocol.LeaderCertificate, error) {
+	status, err := node.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return node.GetCertificate(ctx, status.Batch)
 }
 
 // GetCertificate implements [Node].
@@ -113,10 +130,23 @@ func (node ClientNode) GetCertificate(ctx context.Context, batch uint64) (*proto
 // GetFreshBatch implements [Node].
 func (node ClientNode) GetFreshBatch(ctx context.Context) (uint64, error) {
 	answer, err := node.GetTime(ctx)
+	if problem, isProblem := errors.AsType[*document.Problem](err); isProblem && (problem.Type == document.ProblemNotIncluded || problem.Type == document.ProblemNoQuorum) {
+		answer, err = node.getTimeWithMaxWait(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}
 	return answer.Batch, nil
+}
+
+// getTimeWithMaxWait serves a slow network, in which every request outlasts the node's default wait.
+func (node ClientNode) getTimeWithMaxWait(ctx context.Context) (*client.TimeAnswer, error) {
+	waitingClient, err := client.New(node.GetTrustStore(), node.GetFirstNodeURL())
+	if err != nil {
+		return nil, err
+	}
+	waitingClient.HTTPClient, waitingClient.RequestTimeout = node.HTTPClient, document.MaxWait
+	return waitingClient.GetTime(ctx)
 }
 
 // IsLeaving implements [Node].

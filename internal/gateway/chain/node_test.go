@@ -3,6 +3,7 @@ package chain_test
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -35,7 +36,7 @@ func startLeaverNode(t *testing.T) *client.Client {
 	return nodeClient
 }
 
-func requireWatchedHandover(t *testing.T, nodeClient *client.Client) {
+func requireFirstWatched(t *testing.T, nodeClient *client.Client, expected uint64) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var actual []uint64
@@ -43,13 +44,13 @@ func requireWatchedHandover(t *testing.T, nodeClient *client.Client) {
 		actual = append(actual, certificate.Header.Batch)
 		cancel()
 	})
-	require.Equal(t, []uint64{handoverBatch}, actual, "error=%v", err)
+	require.Equal(t, []uint64{expected}, actual, "error=%v", err)
 }
 
 // The node of a member that has left receives no certificate after the handover.
 func TestWatchOfRestartedLeaverStartsAtHandover(t *testing.T) {
 	nodeClient := startLeaverNode(t)
-	requireWatchedHandover(t, nodeClient)
+	requireFirstWatched(t, nodeClient, handoverBatch)
 }
 
 func TestWatchReportsRemovalThatNodeDoesNotStream(t *testing.T) {
@@ -66,7 +67,7 @@ func TestWatchReportsRemovalThatNodeDoesNotStream(t *testing.T) {
 		}
 		return http.DefaultTransport.RoundTrip(request)
 	})
-	requireWatchedHandover(t, nodeClient)
+	requireFirstWatched(t, nodeClient, handoverBatch)
 	require.True(t, isWatching.Load())
 }
 
@@ -74,4 +75,32 @@ type roundTripFunc func(*http.Request) (*http.Response, error)
 
 func (roundTrip roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) {
 	return roundTrip(request)
+}
+
+// startStalledNode returns the client of a node whose last batch is 3.
+func startStalledNode(t *testing.T) *client.Client {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	server := apitest.StartNode(t, network, api.Limits{})
+	server.PublishCertificates(network.BuildChain(3, nil)...)
+	server.SetStatus(api.NodeStatus{State: document.StateStalled, Batch: 3, IsStale: true})
+	nodeClient, err := client.New(network.Trust, server.URL)
+	require.NoError(t, err)
+	return nodeClient
+}
+
+func TestWatchInStallStartsAtLastBatch(t *testing.T) { requireFirstWatched(t, startStalledNode(t), 3) }
+
+func TestFreshBatchRaisesWaitAfterTimeout(t *testing.T) {
+	nodeClient := startStalledNode(t)
+	var waits []string
+	nodeClient.HTTPClient.Transport = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		waits = append(waits, request.URL.Query().Get("wait"))
+		response := httptest.NewRecorder()
+		response.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = response.Write(document.Encode(&document.Problem{Type: document.ProblemNotIncluded}))
+		return response.Result(), nil
+	})
+	_, err := chain.ClientNode{Client: nodeClient}.GetFreshBatch(t.Context())
+	require.Error(t, err)
+	require.Equal(t, []string{"", "59500ms"}, waits)
 }
