@@ -44,6 +44,9 @@ type (
 // MaxStampCutCount is the number of latest cuts of one batch to which a stamp path may belong.
 const MaxStampCutCount = payload.MaxStampCutCount
 
+// maxIdleInterval is the longest time between the calls of an idle engine, which must not look like a pause.
+const maxIdleInterval = restart.PauseLimit * 2 / 5
+
 // Config holds what an engine needs for its whole life.
 type Config struct {
 	// Genesis is the verifier of the genesis member set.
@@ -110,7 +113,7 @@ func New(config Config, now Instant) *Engine {
 	e.intake, e.requester = catchup.NewIntake(m, e.pacemaker, e.acceptReceived), catchup.NewRequester(m, e.topology)
 	e.distributor = distributor{member: m, sender: e.sender, topology: e.topology, coordinator: e.coordinator}
 	e.startSet()
-	e.pauses = pause.NewDetector(now.Monotonic, e.getPauseLimit())
+	e.pauses = pause.NewDetector(now.Monotonic, restart.PauseLimit)
 	e.startAttempt(true, true)
 	e.recovery.StartRecovery()
 	return e
@@ -119,22 +122,18 @@ func New(config Config, now Instant) *Engine {
 // GetPauseDetector returns a copy of the detector by which the engine decides that it must recover again.
 func (e *Engine) GetPauseDetector() pause.Detector { return e.pauses }
 
-// getPauseLimit covers two intervals between the calls of an idle engine.
-func (e *Engine) getPauseLimit() time.Duration {
-	return max(restart.PauseLimit, e.member.ScalePeriod(2*catchup.StatusInterval))
-}
-
 // setTime treats a step of the wall clock like a pause, because a restored snapshot of a machine shows only that.
 func (e *Engine) setTime(now Instant) {
 	if now == e.member.Now {
 		return
 	}
-	e.member.Now, e.pauses.Limit = now, e.getPauseLimit()
+	e.member.Now = now
 	e.member.SampleLateness()
 	hasStepped, wasPaused := e.voter.Clock.ReadClocks(now), e.pauses.RecordIteration(now.Monotonic)
 	if hasStepped || wasPaused {
-		e.recovery.StartRecovery()
+		e.recovery.HandlePause()
 	}
+	e.recovery.CheckSilence()
 }
 
 // AdvanceState applies every rule whose condition holds at now, and returns the
@@ -143,7 +142,7 @@ func (e *Engine) AdvanceState(now Instant) (actions Actions) {
 	m := e.member
 	e.setTime(now)
 	for isChanged := true; isChanged; isChanged = len(m.Loopback) > 0 {
-		m.Actions.Deadline = now.Monotonic + m.ScalePeriod(catchup.StatusInterval)
+		m.Actions.Deadline = now.Monotonic + min(maxIdleInterval, m.ScalePeriod(catchup.StatusInterval))
 		loopback := m.Loopback
 		if m.Loopback = nil; m.HaltReason == ReasonFork {
 			break

@@ -61,9 +61,7 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 			e.recovery.HandleAnnouncement(sender, body)
 		}
 	case *wire.NonceStatus:
-		if body.Token == 0 || e.server.AdmitRequest(sender) {
-			e.recovery.HandleNonceStatus(sender, body)
-		}
+		e.recovery.HandleNonceStatus(sender, body)
 	case *wire.NonceRelease:
 		e.recovery.HandleNonceRelease(sender, body)
 	case *wire.Probe:
@@ -185,6 +183,8 @@ func (e *Engine) HandleUnlogged(now Instant, result signer.UnloggedResult) {
 	case result.MemberSetHash != e.member.Verifier.MemberSetHash || e.member.IsAwaitingSet:
 	case result.RoundReport != nil:
 		e.recovery.SendReport(result)
+	case result.Replacement != nil:
+		e.recovery.SendReplacement(result)
 	case result.Anchor != nil:
 		e.voter.SendAnchor(result)
 	case result.Ticket != nil:

@@ -69,7 +69,7 @@ func TestNodeCollectsReportsUntilSignerIsConfirmed(t *testing.T) {
 			_, isRequest := send.Message.Body.(*wire.ReportRequest)
 			return isRequest
 		}))
-		m.engine.HandleMessage(m.now, 3, &wire.Message{Body: &protocol.RoundReport{MemberSetHash: network.Verifier.MemberSetHash, Nonce: 1, Round: 1}})
+		m.engine.HandleMessage(m.now, 3, &wire.Message{Body: &protocol.RoundReport{MemberSetHash: network.Verifier.MemberSetHash, Nonce: 1, Round: 1, IsFencing: true}})
 		require.Equal(t, expected, len(m.engine.AdvanceState(m.now).RoundReports) == 1)
 	}
 }

@@ -39,6 +39,7 @@ func resumeWithoutDueBatch(t *testing.T, network *testnet.Network, certificates 
 	m.deliverChain(buildChain(certificates, 4, 4))
 	m.runFor(time.Minute) // The first reading of the clock counts as a step, which no certified time confirms here.
 	m.deliverChain(buildChain(certificates, 4, 4))
+	m.deliverReplies(true, 1, 2, 3) // The silence has started another recovery.
 	m.runFor(3 * time.Second)
 	for round := uint64(5); round < 8 || (m.engine.GetStatus().Coordinator == 0) != isCoordinator; round++ {
 		skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: round}

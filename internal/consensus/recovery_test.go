@@ -123,7 +123,7 @@ func (m *testMember) deliverReplies(isPastHorizon bool, senders ...protocol.Memb
 	for _, id := range senders {
 		m.engine.HandleMessage(m.now, id, &wire.Message{
 			Progress: wire.Progress{SetNumber: status.SetNumber, Round: status.Round},
-			Body:     &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: isPastHorizon},
+			Body:     &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: isPastHorizon, IsFencing: true},
 		})
 	}
 	m.runFor(0)
@@ -242,7 +242,7 @@ func TestSecondProcessDoesNotCountTowardHorizon(t *testing.T) {
 func TestReplyFromUnreachedRoundIsRequestedAgain(t *testing.T) {
 	m := startWithLostLog(t, testnet.New(4, 1, parameters))
 	for id := range protocol.MemberID(3) {
-		m.engine.HandleMessage(m.now, id+1, &wire.Message{Progress: wire.Progress{Round: 2}, Body: &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: true}})
+		m.engine.HandleMessage(m.now, id+1, &wire.Message{Progress: wire.Progress{Round: 2}, Body: &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: true, IsFencing: true}})
 	}
 	m.probe = wire.Probe{}
 	m.runFor(time.Second)

@@ -89,7 +89,7 @@ func TestReplyFromLaterRoundWithdrawsNoWitness(t *testing.T) {
 	m.marker = signertest.Marker{}
 	m.restartProcess()
 	m.deliverReplies(false, 1, 3)
-	m.engine.HandleMessage(m.now, 3, &wire.Message{Progress: wire.Progress{Round: 2}, Body: &wire.RecoveryReply{Nonce: m.probe.Nonce}})
+	m.engine.HandleMessage(m.now, 3, &wire.Message{Progress: wire.Progress{Round: 2}, Body: &wire.RecoveryReply{Nonce: m.probe.Nonce, IsFencing: true}})
 	m.deliverReplies(false, 2)
 	require.NotEqualValues(t, "vote_log_unconfirmed", m.engine.GetStatus().Reason)
 }

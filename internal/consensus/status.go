@@ -39,6 +39,7 @@ const (
 	ReasonAwaitingHorizon    Reason = "awaiting_horizon"
 	ReasonVoteLogLost        Reason = "vote_log_lost"
 	ReasonVoteLogUnconfirmed Reason = "vote_log_unconfirmed"
+	ReasonPreviousLinkOpen   Reason = "previous_link_open"
 	ReasonNotMember          Reason = "not_a_member"
 	ReasonKeysMissing        Reason = "keys_missing"
 	ReasonClockStep          Reason = "clock_step"
@@ -94,6 +95,8 @@ func (e *Engine) GetStatus() Status {
 		status.State, status.Reason = StateRecovering, e.recovery.Suspension
 	case e.lacksLatestKeys, m.Self.IsMember() && !m.HasKeys && (!isBehind || m.Verifier.MemberSet.Number >= latest.Number):
 		status.State, status.Reason = StateRecovering, ReasonKeysMissing
+	case e.recovery.IsAwaitingDeadLink():
+		status.State, status.Reason = StateRecovering, ReasonPreviousLinkOpen
 	case e.recovery.IsRefused():
 		status.State, status.Reason = StateRecovering, ReasonSecondProcess
 	case isBehind:
@@ -102,6 +105,8 @@ func (e *Engine) GetStatus() Status {
 		status.State, status.Reason = StateRecovering, ReasonNotMember
 	case e.voter.Clock.HasStepped():
 		status.State, status.Reason = StateRecovering, ReasonClockStep
+	case e.recovery.IsAwaitingQuorum():
+		status.State, status.Reason = StateStalled, ReasonNoQuorum
 	case e.recovery.IsLogLost():
 		status.State, status.Reason = StateRecovering, ReasonVoteLogLost
 	case e.recovery.IsAwaitingWitnesses(), e.recovery.MustAbstain():

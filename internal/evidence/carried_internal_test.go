@@ -20,7 +20,7 @@ var otherSignatureFields = []string{
 	"protocol.Anchor.Signature", "protocol.Availability.Signature", "protocol.RoundReport.Signature",
 	"protocol.Approval.Signature", "protocol.AddressRecord.Signature", "protocol.MemberRecord.OwnerSignature", "protocol.MemberRecord.Possession",
 	"protocol.Rotation.OwnerSignature", "protocol.Rotation.IdentitySignature",
-	"wire.AnchorEntry.Signature", "wire.Complaint.Share", "wire.ComplaintCertificate.Signature", "wire.ProbeReply.Signature", "wire.ReadinessSignature.Signature",
+	"wire.AnchorEntry.Signature", "wire.Complaint.Share", "wire.ComplaintCertificate.Signature", "wire.NonceAnnouncement.Signature", "wire.ProbeReply.Signature", "wire.ReadinessSignature.Signature",
 }
 
 // signatureMarker fills a message, and starts each signature with its index in fields.

@@ -52,7 +52,7 @@ func (table *readinessTable) checkChange(current *protocol.MemberSet, change *pr
 			return fmt.Errorf("the node of joining member %q at %s has not signed its readiness", applicant.Name, applicant.AddressRecord.Address)
 		}
 	}
-	return checkNextQuorum(current, &change.Change, "readyCount", func(member *protocol.Member) bool { return table.hasSigner(member.IdentityKey) })
+	return checkNextQuorum(current, &change.Change, "readyCount", table.isReady)
 }
 
 // CheckJoiningKeys refuses a joiner with the identity key of a leaver. The leaver's node would sign its readiness, but never vote under the new id.
@@ -65,15 +65,24 @@ func CheckJoiningKeys(current *protocol.MemberSet, change *protocol.Change) erro
 	return nil
 }
 
-// checkNextQuorum returns nil if the joiners of change, with the staying members that satisfy isCounted, are a quorum of its set.
-func checkNextQuorum(current *protocol.MemberSet, change *protocol.Change, countName string, isCounted func(*protocol.Member) bool) error {
-	count := len(change.Joining)
+func (table *readinessTable) isReady(member *protocol.Member) bool {
+	return table.hasSigner(member.IdentityKey)
+}
+
+// countNextMembers counts the joiners of change with the staying members that satisfy isCounted, and all members of its set.
+func countNextMembers(current *protocol.MemberSet, change *protocol.Change, isCounted func(*protocol.Member) bool) (count, memberCount int) {
+	count = len(change.Joining)
 	for index := range current.Members {
 		if _, isLeaving := slices.BinarySearch(change.Leaving, current.Members[index].ID); !isLeaving && isCounted(&current.Members[index]) {
 			count++
 		}
 	}
-	memberCount := len(current.Members) + len(change.Joining) - len(change.Leaving)
+	return count, len(current.Members) + len(change.Joining) - len(change.Leaving)
+}
+
+// checkNextQuorum returns nil if the joiners of change, with the staying members that satisfy isCounted, are a quorum of its set.
+func checkNextQuorum(current *protocol.MemberSet, change *protocol.Change, countName string, isCounted func(*protocol.Member) bool) error {
+	count, memberCount := countNextMembers(current, change, isCounted)
 	if quorumSize := protocol.ComputeQuorumSize(memberCount); count < quorumSize {
 		return fmt.Errorf("%s=%d in a set of %d members, expected a quorum of %d", countName, count, memberCount, quorumSize)
 	}
@@ -174,10 +183,12 @@ func (n *negotiator) advanceReadiness() {
 	table.nextRequestAt = n.scheduleAfter(1)
 	isForwarder := isNamer || n.config.Random.IntN(len(set.Members)) < forwarderCount
 	for _, change := range unready {
+		readyCount, memberCount := countNextMembers(set, &change.Change, table.isReady)
+		request := &wire.ReadinessRequest{SetNumber: set.Number, Seed: table.Seed, NeedsMarker: readyCount-1 < protocol.ComputeQuorumSize(memberCount)}
 		for _, index := range n.config.Random.Perm(len(change.Joining)) {
 			if applicant := &change.Joining[index]; (isForwarder || change.isLocal) && !table.hasSigner(applicant.IdentityKey) {
 				n.actions.ReadinessQueries = append(n.actions.ReadinessQueries,
-					ReadinessQuery{applicant.AddressRecord.Address, &wire.ReadinessRequest{SetNumber: set.Number, Seed: table.Seed}, applicant.ComputeKeyChecksums()})
+					ReadinessQuery{applicant.AddressRecord.Address, request, applicant.ComputeKeyChecksums()})
 			}
 		}
 	}

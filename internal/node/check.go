@@ -317,7 +317,7 @@ func (c *setupChecker) checkLimits() (string, error) {
 
 // checkApplicantKeys compares the newest keys with the member file, if that lists them.
 func (c *setupChecker) checkApplicantKeys() error {
-	if err := c.identity.GetNewestKeys().CheckApplicant(nil); !errors.Is(err, config.ErrApplicantUnknown) {
+	if err := c.identity.GetNewestKeys().CheckApplicant(nil, false); !errors.Is(err, config.ErrApplicantUnknown) {
 		return err
 	}
 	return nil

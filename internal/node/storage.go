@@ -63,7 +63,6 @@ func (n *node) openSigner() error {
 		return err
 	}
 	options := signer.Options{OwnerKey: n.identity.OwnerKey, FindKeys: n.identity.FindSetKeys, MinSetNumber: n.minSetNumber}
-	options.IsJoiner = n.trust.GetVerifier(0).MemberSet.FindMember(n.identity.ID) == nil
 	if options.NonceFile, err = signer.OpenNonceFile(n.config.VoteLogFile); err != nil {
 		return err
 	}

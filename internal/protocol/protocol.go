@@ -62,21 +62,22 @@ type Domain string
 // The domains. Those of member records, possession proofs, addresses, member
 // sets and the genesis are used before a network id exists.
 const (
-	DomainMember     Domain = "laketon/member"
-	DomainPossession Domain = "laketon/possession"
-	DomainAddress    Domain = "laketon/address"
-	DomainMemberSet  Domain = "laketon/member-set"
-	DomainGenesis    Domain = "laketon/genesis"
-	DomainHeader     Domain = "laketon/header"
-	DomainStatement  Domain = "laketon/statement"
-	DomainAnchor     Domain = "laketon/anchor"
-	DomainProbe      Domain = "laketon/probe"
-	DomainComplaint  Domain = "laketon/complaint"
-	DomainReport     Domain = "laketon/round-report"
-	DomainRoundSeed  Domain = "laketon/round-seed"
-	DomainSeedMix    Domain = "laketon/seed-mix"
-	DomainEpochSeed  Domain = "laketon/epoch-seed"
-	DomainOrder      Domain = "laketon/coordinator-order"
+	DomainMember      Domain = "laketon/member"
+	DomainPossession  Domain = "laketon/possession"
+	DomainAddress     Domain = "laketon/address"
+	DomainMemberSet   Domain = "laketon/member-set"
+	DomainGenesis     Domain = "laketon/genesis"
+	DomainHeader      Domain = "laketon/header"
+	DomainStatement   Domain = "laketon/statement"
+	DomainAnchor      Domain = "laketon/anchor"
+	DomainProbe       Domain = "laketon/probe"
+	DomainComplaint   Domain = "laketon/complaint"
+	DomainReport      Domain = "laketon/round-report"
+	DomainReplacement Domain = "laketon/record-replacement"
+	DomainRoundSeed   Domain = "laketon/round-seed"
+	DomainSeedMix     Domain = "laketon/seed-mix"
+	DomainEpochSeed   Domain = "laketon/epoch-seed"
+	DomainOrder       Domain = "laketon/coordinator-order"
 )
 
 // BuildMessage returns the domain tag, a zero byte, the format version and the

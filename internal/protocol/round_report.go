@@ -10,10 +10,10 @@ type RoundReport struct {
 	Requester MemberID
 	Nonce     uint64
 	Round     uint64
-	// LogNonce identifies that signer's vote log. Member's durable record of Requester equals it if IsMatch is set, and is otherwise unknown.
-	LogNonce  uint64
-	IsMatch   bool
-	Signature Signature
+	// LogNonce identifies that signer's vote log. Record is Member's durable record of Requester after a fencing request or a query with it.
+	LogNonce, Record uint64
+	IsFencing        bool
+	Signature        Signature
 }
 
 // Transcode implements [codec.Value].
@@ -24,7 +24,8 @@ func (report *RoundReport) Transcode(c *codec.Codec) {
 	c.Uint64(&report.Nonce)
 	c.Uint64(&report.Round)
 	c.Uint64(&report.LogNonce)
-	c.Bool(&report.IsMatch)
+	c.Uint64(&report.Record)
+	c.Bool(&report.IsFencing)
 	report.Signature.Transcode(c)
 }
 

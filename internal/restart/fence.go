@@ -7,7 +7,7 @@
 //
 // A confirmed vote log holds every statement above its floor, and so needs one reply fewer. A restart marker shows that the log was
 // not rolled back, but not that the keys have signed nowhere else. So the marker holds a log nonce, of which each peer keeps a record.
-// A process with another log signs only after q replies, each of which has ended such a record. Among the n-1 other members, those q and any
+// A process with another log signs only after q replies to fencing requests, each of which has ended such a record. Among the n-1 other members, those q and any
 // q-1 that report a match have 2q-n in common, which is more than f. So q-1 matches confirm a log that matches its marker.
 // After a change of members, the same must hold in every member set since the log was last confirmed.
 package restart
@@ -20,8 +20,13 @@ import (
 	"laketon.example/laketon/internal/signer"
 )
 
-// PauseLimit is the interval without a reading of the clock beyond which a process needs a new [Fence].
-const PauseLimit = 5 * time.Second
+const (
+	// PauseLimit is the interval without a reading of the clock beyond which a process needs a new [Fence].
+	PauseLimit = 5 * time.Second
+	// SilenceLimit is the same for an interval without a new round, and without replies from q-1 other members.
+	// For longer than that, its peers refuse to be another machine's witnesses, unless its links are closed or reset.
+	SilenceLimit = 8 * time.Second
+)
 
 // VoteLog is what the rules need to know about a vote log. No method does I/O.
 type VoteLog interface {
@@ -50,8 +55,8 @@ const (
 type Reply struct {
 	Round         uint64
 	IsPastHorizon bool
-	// IsMatch is set if that member's record equals the log nonce of the request.
-	IsMatch bool
+	// IsMatch is set if the vote log accepts that member's record, and IsWitness if the request was a fencing one.
+	IsMatch, IsWitness bool
 }
 
 type storedReply struct {
@@ -75,13 +80,17 @@ type Fence struct {
 	// confirmingFloor is the latest result of TakeConfirmingFloor, or zero.
 	confirmingFloor signer.Position
 	isConfirmed     bool
+	// hasReplyQuorum is set once as many members have replied as witnesses are needed.
+	hasReplyQuorum bool
 	// counts caches CountReplies until the next reply or round. It may be nil.
 	counts *replyCounts
 }
 
 type replyCounts struct {
-	round                 uint64
-	replyCount, pastCount int
+	round uint64
+	// pastCount is the number of replies from members past their own horizons.
+	replyCount, pastCount          int
+	witnessCount, pastWitnessCount int
 }
 
 // NewFence returns a fence of member self without replies. The caller reports each later change of state's member set through FollowHandover.
@@ -95,19 +104,23 @@ func (f *Fence) GetSetNumber() uint32 { return f.setNumber }
 // AddReply counts the reply of another member of the current member set.
 func (f *Fence) AddReply(member protocol.MemberID, reply Reply) {
 	stored, hasReplied := f.replies[member]
-	if !hasReplied {
-		stored.lowestRound = reply.Round
+	// Another machine may have signed between a query and the fencing request, so a witness's earlier rounds do not count.
+	if !hasReplied || reply.IsWitness && !stored.IsWitness {
+		stored = storedReply{Reply{IsMatch: stored.IsMatch, IsWitness: reply.IsWitness}, reply.Round}
 	}
 	if reply.IsMatch && !stored.IsMatch {
 		stored.IsMatch = true
 		f.addMatch(member)
 	}
 	// A later round does not replace a claim, or a member that is catching up would never reach one.
-	if !stored.IsPastHorizon || stored.Round > max(f.state.Round, reply.Round) {
+	if reply.IsWitness == stored.IsWitness && (!stored.IsPastHorizon || stored.Round > max(f.state.Round, reply.Round)) {
 		stored.Round, stored.IsPastHorizon, stored.lowestRound = reply.Round, reply.IsPastHorizon, min(stored.lowestRound, reply.Round)
 	}
 	f.replies[member], f.counts = stored, nil
 }
+
+// HasReplies reports whether any member has replied.
+func (f *Fence) HasReplies() bool { return len(f.replies) > 0 }
 
 // FindReply returns the reply that counts for member.
 func (f *Fence) FindReply(member protocol.MemberID) (reply Reply, isFound bool) {
@@ -120,40 +133,54 @@ func (f *Fence) isSetRetired() bool {
 	return f.state.End != nil || f.setNumber < f.log.GetMinSetNumber()
 }
 
-// CountReplies counts the replies whose claimed round the member has verified by reaching it, and those among
-// them from members past their own horizons. Both are 0 while fewer than q-1 members have replied.
-func (f *Fence) CountReplies() (replyCount, pastCount int) {
+// countReplies counts the replies whose claimed round the member has verified by reaching it. There are none while fewer than q-1 members have replied.
+func (f *Fence) countReplies() replyCounts {
 	if f.isSetRetired() || len(f.replies)+1 < f.state.Verifier.QuorumSize {
-		return 0, 0
+		return replyCounts{}
 	}
 	if f.counts != nil && f.counts.round == f.state.Round {
-		return f.counts.replyCount, f.counts.pastCount
+		return *f.counts
 	}
+	counts := replyCounts{round: f.state.Round}
 	for _, stored := range f.replies {
-		if stored.lowestRound <= f.state.Round {
-			replyCount++
-		}
-		if stored.IsPastHorizon && stored.Round <= f.state.Round {
-			pastCount++
-		}
+		isReached, isPast := stored.lowestRound <= f.state.Round, stored.IsPastHorizon && stored.Round <= f.state.Round
+		counts.replyCount += countFlag(isReached)
+		counts.pastCount += countFlag(isPast)
+		counts.witnessCount += countFlag(isReached && stored.IsWitness)
+		counts.pastWitnessCount += countFlag(isPast && stored.IsWitness)
 	}
-	f.counts = &replyCounts{f.state.Round, replyCount, pastCount}
-	return replyCount, pastCount
+	f.counts = &counts
+	return counts
 }
 
-// HasWitnesses reports whether a quorum of other members, voting or not, has replied. That gives an intact but unconfirmed log its horizon.
-func (f *Fence) HasWitnesses() bool {
-	replyCount, _ := f.CountReplies()
-	return replyCount >= f.getWitnessThreshold()
+func countFlag(isSet bool) int {
+	if isSet {
+		return 1
+	}
+	return 0
 }
 
-// HasVotingWitnesses reports whether a quorum of other members that are past their horizons has replied. That gives any log its horizon.
+// CountReplies returns the number of replies from rounds that the member has reached, or 0 while fewer than q-1 members have replied.
+func (f *Fence) CountReplies() int { return f.countReplies().replyCount }
+
+// NeedsFencing reports whether enough members have replied to be witnesses, and have not matched. Before that, fencing
+// requests could only end the records on which the member's other machine relies.
+func (f *Fence) NeedsFencing() bool {
+	f.hasReplyQuorum = f.hasReplyQuorum || f.CountReplies() >= f.GetWitnessThreshold()
+	return f.hasReplyQuorum && !f.isConfirmed && (!f.HasMatches() || CoversHandover(f.state, f.log.GetFloor()))
+}
+
+// HasWitnesses reports whether a quorum of other members, voting or not, are witnesses. That gives an intact but unconfirmed log its horizon.
+func (f *Fence) HasWitnesses() bool { return f.countReplies().witnessCount >= f.GetWitnessThreshold() }
+
+// HasVotingWitnesses reports whether a quorum of other members that are past their horizons are witnesses. That gives any log its horizon.
+// A confirmed log shows that no other machine needs to be fenced, so any of their replies will do.
 func (f *Fence) HasVotingWitnesses() bool {
-	_, pastCount := f.CountReplies()
-	return pastCount >= f.getWitnessThreshold()
+	counts := f.countReplies()
+	return counts.pastWitnessCount >= f.GetWitnessThreshold() || f.isConfirmed && counts.pastCount >= f.GetWitnessThreshold()
 }
 
-// HasMatches reports whether the records of q-1 other members equal the log nonce, and enough of those remain of each earlier member set.
+// HasMatches reports whether the log accepts the records of q-1 other members, and enough of those remain of each earlier member set.
 func (f *Fence) HasMatches() bool { return f.hasMatches && !f.isSetRetired() }
 
 // TakeHorizon makes the round after the current one the horizon. The caller needs witnesses or a confirmed log.

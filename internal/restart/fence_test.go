@@ -16,10 +16,12 @@ type fakeLog struct {
 	signer.Summary
 	hasMarker    bool
 	minSetNumber uint32
+	confirmedSet protocol.Hash
 }
 
-func (log *fakeLog) MatchesMarker() bool     { return log.hasMarker }
-func (log *fakeLog) GetMinSetNumber() uint32 { return log.minSetNumber }
+func (log *fakeLog) MatchesMarker() bool            { return log.hasMarker }
+func (log *fakeLog) GetConfirmedSet() protocol.Hash { return log.confirmedSet }
+func (log *fakeLog) GetMinSetNumber() uint32        { return log.minSetNumber }
 
 // newGenesisFence returns the fence of member 0 in round 1.
 func newGenesisFence(memberCount int, log *fakeLog) *Fence {
@@ -33,7 +35,7 @@ func measureThresholds(memberCount int) (replyThreshold, matchThreshold int) {
 	for member := range protocol.MemberID(memberCount - 1) {
 		replyThreshold, matchThreshold = replyThreshold+countFlag(!fence.HasWitnesses()), matchThreshold+countFlag(fence.GetLogState() != LogConfirmed)
 		for range 2 {
-			fence.AddReply(member+1, Reply{Round: 1, IsMatch: true})
+			fence.AddReply(member+1, Reply{Round: 1, IsMatch: true, IsWitness: true})
 		}
 		fence.UpdateConfirmation()
 	}
@@ -56,4 +58,31 @@ func TestMatchesConfirmOnlyLogWithMarkerInCurrentSet(t *testing.T) {
 		fence.UpdateConfirmation()
 		require.Equal(t, expected, fence.GetLogState(), "%+v", log)
 	}
+}
+
+func TestFencingWaitsForQuorumOfQueryReplies(t *testing.T) {
+	for matchCount, needsFencing := range map[protocol.MemberID]bool{1: true, 2: false} {
+		fence := newGenesisFence(4, &fakeLog{hasMarker: true})
+		for member := range protocol.MemberID(3) {
+			require.False(t, fence.NeedsFencing())
+			fence.AddReply(member+1, Reply{Round: 1, IsMatch: member < matchCount, IsPastHorizon: true})
+			fence.UpdateConfirmation()
+		}
+		require.Equal(t, needsFencing, fence.NeedsFencing())
+		require.False(t, fence.HasWitnesses())
+		require.Equal(t, !needsFencing, fence.HasVotingWitnesses())
+	}
+}
+
+// Another machine can have voted between the query and the fencing request.
+func TestWitnessCountsOnlyWithRoundOfItsFencingReply(t *testing.T) {
+	fence := newGenesisFence(4, new(fakeLog))
+	for member := range protocol.MemberID(3) {
+		for _, reply := range []Reply{{Round: 1, IsPastHorizon: true}, {Round: 5, IsPastHorizon: true, IsWitness: true}, {Round: 1, IsPastHorizon: true}} {
+			fence.AddReply(member+1, reply)
+		}
+	}
+	require.False(t, fence.HasWitnesses() || fence.HasVotingWitnesses())
+	fence.state.Round = 5
+	require.True(t, fence.HasWitnesses() && fence.HasVotingWitnesses())
 }

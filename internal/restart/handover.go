@@ -36,9 +36,16 @@ func (f *Fence) FollowHandover(handover *protocol.Header, startUnixMillis int64)
 // IsReplyKeyValid reports whether an unsigned reply of member counts on a link with identityKey. named is the latest named member set, or nil.
 // A retired key keeps its link for a while after a handover, whose time its holders can forge.
 func IsReplyKeyValid(latest, named *protocol.Verifier, member protocol.MemberID, identityKey protocol.PublicKey) bool {
-	hasKey := func(verifier *protocol.Verifier) bool {
-		listed := verifier.MemberSet.FindMember(member)
-		return listed != nil && listed.IdentityKey == identityKey
-	}
-	return hasKey(latest) || named != nil && named.MemberSet.Number > latest.MemberSet.Number && hasKey(named)
+	return hasKey(latest, member, identityKey) || named != nil && named.MemberSet.Number > latest.MemberSet.Number && hasKey(named, member, identityKey)
+}
+
+// IsKeyRetired reports whether the latest handover in trust has replaced identityKey as that of member.
+func IsKeyRetired(trust *protocol.TrustStore, member protocol.MemberID, identityKey protocol.PublicKey) bool {
+	latest := trust.GetLatestVerifier()
+	return latest.MemberSet.Number > 0 && !hasKey(latest, member, identityKey) && hasKey(trust.GetVerifier(latest.MemberSet.Number-1), member, identityKey)
+}
+
+func hasKey(verifier *protocol.Verifier, member protocol.MemberID, identityKey protocol.PublicKey) bool {
+	listed := verifier.MemberSet.FindMember(member)
+	return listed != nil && listed.IdentityKey == identityKey
 }

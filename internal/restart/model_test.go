@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,10 +17,12 @@ import (
 
 const (
 	firstNonce = uint8(signer.MinLogNonce)
-	lastNonce  = firstNonce + 2
+	// drawStride separates two random nonces. It leaves room for one floor, and a fencing request after it.
+	drawStride = 3
+	lastNonce  = firstNonce + 2*drawStride
 )
 
-var hasLargeModels = flag.Bool("large", false, "also search the models with three and four honest peers, which have up to 7 million states")
+var hasLargeModels = flag.Bool("large", false, "also search the models with three and four honest peers, and with three fenced recoveries")
 
 type modelCase struct {
 	memberCount, liarCount, stalePeerCount int
@@ -45,8 +46,6 @@ type modelMachine struct {
 	// marker is a nonce, or 0. isComplete means that the log and its floor cover every signature of the member.
 	marker     uint8
 	isComplete bool
-	// hasConfirmedSet means that the marker names the current member set.
-	hasConfirmedSet bool
 }
 
 type modelState struct {
@@ -57,23 +56,20 @@ type modelState struct {
 	hasHorizon, isConfirmed bool
 }
 
-// hasJoiners selects a start in which every honest peer has joined after the member left its second machine, which keeps a stale marker.
-func (c modelCase) hasJoiners() bool { return strings.HasPrefix(c.mutation, "joiners") }
-
 // deliverMessage applies message to peer, and reports whether it matched.
 func (c modelCase) deliverMessage(peer *modelPeer, message modelMessage) bool {
-	next, outcome := Presentation{LogNonce: uint64(message.nonce), Kind: message.kind}.UpdateRecord(uint64(peer.record))
-	switch isRequest := message.kind == KindRequest || message.kind == KindContinuingRequest; {
+	record := Presentation{LogNonce: uint64(message.nonce), Kind: message.kind}.UpdateRecord(uint64(peer.record)).Record
+	switch isRequest := message.kind == KindRequest; {
 	case isRequest && c.mutation == "record_is_not_durable":
 	case isRequest && c.mutation == "request_stores_other_nonce":
 		peer.record = message.nonce
 	default:
-		peer.record = uint8(next)
+		peer.record = uint8(record)
 	}
 	if message.kind != KindAnnouncement && peer.delayed.kind == KindFreshAnnouncement && c.mutation != "announcement_needs_no_token" {
 		peer.delayed.kind = KindAnnouncement
 	}
-	return outcome.IsMatch
+	return signer.LogNonces{Current: uint64(message.nonce)}.AcceptsRecord(record)
 }
 
 func (c modelCase) visitPeerSuccessors(s modelState, index int, visit func(modelState)) {
@@ -88,7 +84,7 @@ func (c modelCase) visitPeerSuccessors(s modelState, index int, visit func(model
 			peer.record = uint8(signer.RecordEmpty)
 		}
 	})
-	for record := uint8(0); index < c.stalePeerCount && record <= s.drawnNonce; record++ {
+	for record := uint8(0); index < c.stalePeerCount && record < s.drawnNonce+drawStride; record++ {
 		visitEdited(func(peer *modelPeer) { peer.record = record })
 	}
 	visitEdited(func(peer *modelPeer) {
@@ -100,9 +96,6 @@ func (c modelCase) visitPeerSuccessors(s modelState, index int, visit func(model
 		return
 	}
 	request := modelMessage{s.nonce, KindRequest}
-	if s.machines[0].hasConfirmedSet || c.mutation == "joiners_match_any_request" {
-		request.kind = KindContinuingRequest
-	}
 	visitEdited(func(peer *modelPeer) {
 		isMatch := c.deliverMessage(peer, request)
 		peer.hasReplied, peer.hasMatch = true, peer.hasMatch || isMatch
@@ -123,7 +116,7 @@ func visitStarts(s modelState, visit func(modelState)) {
 	restored.machines[0] = modelMachine{}
 	started.nonce = s.machines[0].marker
 	if started.nonce == 0 && s.drawnNonce < lastNonce {
-		started.drawnNonce++
+		started.drawnNonce += drawStride
 		started.nonce = started.drawnNonce
 	}
 	visit(swapped)
@@ -139,11 +132,6 @@ func (c modelCase) visitProcessSuccessors(s modelState, replyThreshold, matchThr
 	}
 	visit(modelState{peers: s.peers, machines: s.machines, drawnNonce: s.drawnNonce})
 	signed.machines[1].isComplete = false
-	if c.hasJoiners() && s.isConfirmed {
-		marked := signed
-		marked.machines[0].hasConfirmedSet = true
-		visit(marked)
-	}
 	if matchCount >= matchThreshold && (s.machines[0].marker == s.nonce || c.mutation == "matches_count_without_marker") {
 		confirmed := signed
 		confirmed.isConfirmed, isViolated = true, !s.machines[0].isComplete
@@ -152,17 +140,13 @@ func (c modelCase) visitProcessSuccessors(s modelState, replyThreshold, matchThr
 	if replyCount >= replyThreshold {
 		signed.hasHorizon = true
 		visit(signed)
-		signed.machines[0], signed.hasHorizon, signed.isConfirmed = modelMachine{marker: s.nonce, isComplete: true}, false, true
-		visit(signed)
+		if (s.nonce-firstNonce)%drawStride == 0 {
+			signed.nonce++
+			signed.machines[0], signed.hasHorizon, signed.isConfirmed = modelMachine{marker: signed.nonce, isComplete: true}, false, true
+			visit(signed)
+		}
 	}
 	return isViolated
-}
-
-func countFlag(isSet bool) int {
-	if isSet {
-		return 1
-	}
-	return 0
 }
 
 // reduceState drops the replies that no longer matter, and sorts the interchangeable peers.
@@ -186,19 +170,13 @@ func (c modelCase) searchStates() (isSafe bool, stateCount int) {
 	for index := range peerCount {
 		initial.peers[index].record = uint8(signer.RecordEmpty)
 	}
-	if c.hasJoiners() {
-		initial.machines[0].hasConfirmedSet, initial.machines[1], initial.drawnNonce = true, modelMachine{marker: firstNonce + 1}, firstNonce+1
-		for index := range peerCount {
-			initial.peers[index].record = uint8(signer.RecordJoined)
-		}
-	}
 	switch c.mutation {
 	case "one_reply_fewer":
 		replyThreshold--
 	case "one_match_fewer":
 		matchThreshold--
 	case "stale_marker_before_records":
-		initial.machines[1], initial.drawnNonce = modelMachine{marker: firstNonce + 1}, firstNonce+1
+		initial.machines[1], initial.drawnNonce = modelMachine{marker: firstNonce + drawStride}, firstNonce+drawStride
 	}
 	visited, queue := map[modelState]bool{initial: true}, []modelState{initial}
 	visit := func(next modelState) {
@@ -222,13 +200,13 @@ func (c modelCase) searchStates() (isSafe bool, stateCount int) {
 }
 
 func TestModelConfirmsOnlyCompleteLog(t *testing.T) {
-	cases := []modelCase{{4, 1, 0, "", true}, {4, 1, 1, "", false}, {4, 1, 0, "joiners", true}}
+	cases := []modelCase{{4, 1, 0, "", true}, {4, 1, 1, "", false}}
 	if *hasLargeModels {
 		cases = append(cases, []modelCase{{4, 0, 1, "", true}, {5, 1, 1, "", true}, {6, 1, 0, "", true}, {7, 2, 0, "", true}}...)
 	}
 	for _, mutation := range []string{
 		"lost_file_is_empty", "announcement_before_floor", "announcement_needs_no_token", "record_is_not_durable", "request_stores_other_nonce",
-		"one_reply_fewer", "one_match_fewer", "matches_count_without_marker", "stale_marker_before_records", "joiners_match_any_request",
+		"one_reply_fewer", "one_match_fewer", "matches_count_without_marker", "stale_marker_before_records",
 	} {
 		cases = append(cases, modelCase{4, 1, 0, mutation, false})
 	}

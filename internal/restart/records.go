@@ -10,16 +10,23 @@ import (
 type PresentationKind uint8
 
 const (
-	// KindRequest ends the record, because the requester may sign once it has its replies.
+	// KindRequest is a fencing request, whose sender may sign once it has its replies. It stores the nonce plus 1, which no other log accepts, or ends the record.
 	KindRequest PresentationKind = iota
 	// KindAnnouncement leaves the record, because the announcing process may have ended before the latest request.
 	KindAnnouncement
-	// KindFreshAnnouncement replaces the record. Its sender had a confirmed log after the latest request.
+	// KindFreshAnnouncement replaces the record. The member's keys have signed it with a confirmed log after the latest request.
 	KindFreshAnnouncement
-	// KindContinuingRequest is a request for a log that was confirmed in a member set with the receiver. It also matches
-	// signer.RecordJoined, because any later process with another log has needed a quorum of replies from such a set.
-	KindContinuingRequest
+	// KindQuery leaves the record, so its reply can match but is no witness.
+	KindQuery
 )
+
+// GetRequestKind returns KindRequest or KindQuery.
+func GetRequestKind(isFencing bool) PresentationKind {
+	if isFencing {
+		return KindRequest
+	}
+	return KindQuery
+}
 
 // Presentation is a log nonce that a process of Member has sent.
 type Presentation struct {
@@ -36,30 +43,35 @@ func (presentation *Presentation) Transcode(c *codec.Codec) {
 }
 
 // Outcome is the effect of a presentation.
-type Outcome struct{ IsMatch, IsChanged bool }
+type Outcome struct {
+	// Record is the value after it.
+	Record    uint64
+	IsChanged bool
+}
 
 // Transcode implements [codec.Value].
 func (outcome *Outcome) Transcode(c *codec.Codec) {
-	c.Bool(&outcome.IsMatch)
+	c.Uint64(&outcome.Record)
 	c.Bool(&outcome.IsChanged)
 }
 
-// UpdateRecord returns the value of record after the presentation.
-func (presentation Presentation) UpdateRecord(record uint64) (next uint64, outcome Outcome) {
+// UpdateRecord returns the effect of the presentation on record.
+func (presentation Presentation) UpdateRecord(record uint64) Outcome {
+	next, isEmpty := record, record == signer.RecordEmpty || record == signer.RecordJoined
 	switch {
 	case presentation.LogNonce < signer.MinLogNonce:
-		return record, outcome
-	case record == signer.RecordEmpty || record == presentation.LogNonce || presentation.Kind == KindFreshAnnouncement:
-		next = presentation.LogNonce
-	case record == signer.RecordJoined && presentation.Kind == KindContinuingRequest:
-		next = presentation.LogNonce
-	case presentation.Kind == KindRequest || presentation.Kind == KindContinuingRequest:
+	case presentation.Kind == KindRequest && (isEmpty || isSameLog(presentation.LogNonce, record)):
+		next = presentation.LogNonce + 1
+	case presentation.Kind == KindRequest:
 		next = signer.RecordUnknown
-	default:
-		next = record
+	case isEmpty || presentation.Kind == KindFreshAnnouncement:
+		next = presentation.LogNonce
 	}
-	return next, Outcome{IsMatch: next == presentation.LogNonce, IsChanged: next != record}
+	return Outcome{Record: next, IsChanged: next != record}
 }
+
+// isSameLog reports whether later is logNonce, or what a fencing request with logNonce stores.
+func isSameLog(logNonce, later uint64) bool { return later == logNonce || later == logNonce+1 }
 
 // RecordStore holds a member's records of the other members.
 type RecordStore interface {
@@ -71,8 +83,11 @@ type RecordStore interface {
 // RecordPresentations applies presentations to store in order, and returns their outcomes once the records are durable.
 func RecordPresentations(store RecordStore, presentations []Presentation) (outcomes []Outcome, err error) {
 	for _, presentation := range presentations {
-		next, outcome := presentation.UpdateRecord(store.GetRecord(presentation.Member))
-		store.SetRecord(presentation.Member, next)
+		outcome := presentation.UpdateRecord(store.GetRecord(presentation.Member))
+		// A witness also stores a record that was unknown because it was missing, so that signer.AcceptRisk leaves it.
+		if outcome.IsChanged || presentation.Kind == KindRequest {
+			store.SetRecord(presentation.Member, outcome.Record)
+		}
 		outcomes = append(outcomes, outcome)
 	}
 	if err := store.Sync(); err != nil {

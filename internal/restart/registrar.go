@@ -1,7 +1,6 @@
 package restart
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -21,27 +20,35 @@ const (
 	maxQueuedClaimCount = 4
 	// maxLeasedRefusalDuration is how long the link of a node with a remote signer blocks another nonce. That node may be hung while
 	// its signer has rebooted. After this time it has either answered the other process's probe, or must recover before it votes.
-	maxLeasedRefusalDuration = PauseLimit + time.Second
+	maxLeasedRefusalDuration = SilenceLimit + time.Second
+	// unreachableOwnerHold is how long an owner blocks another nonce after its link was closed as unreachable, which takes at least 2.5 s.
+	// It may be running on the other side of a partition, and signs there until SilenceLimit.
+	unreachableOwnerHold = SilenceLimit - 2*time.Second
 	// MaxBatchSize is the limit on len(Batch.Presentations).
 	MaxBatchSize = protocol.MaxMemberCount
 )
 
 // Claim is a request or an announcement that waits for its response.
 type Claim struct {
-	// Presentation has KindRequest or KindAnnouncement.
+	// Presentation does not have KindFreshAnnouncement.
 	Presentation
-	// Token is that of an announcement.
+	// Token is that of an announcement whose signature is valid.
 	Token uint64
-	// HasRemoteSigner is set if the nonce is that of the sender's remote signer.
-	HasRemoteSigner bool
+	wire.Claimant
 	// Message is for the caller.
 	Message wire.Body
+	// isDeferred is set once the claim has been refused for an unreachable owner.
+	isDeferred bool
 }
 
 // Response is the result of a claim.
 type Response struct {
 	Claim
 	Status wire.NonceStatus
+}
+
+func buildRefusal(claim Claim) Response {
+	return Response{claim, wire.NonceStatus{LogNonce: claim.LogNonce, IsRefused: true}}
 }
 
 // Batch holds presentations that share a sync. The caller sets Outcomes to the result of [RecordPresentations].
@@ -54,13 +61,16 @@ type Batch struct {
 // registration is what a registrar knows about one member's processes.
 type registration struct {
 	links wire.LinkSet
-	// ownerID identifies the link on which ownerNonce, the recorded nonce, was presented. It is 0 if there is none.
+	// ownerID identifies the link of the process that may be signing, or is 0. ownerNonce is the latest that it has presented.
 	ownerID, ownerNonce uint64
 	// hasRemoteSigner is from the latest claim with ownerNonce.
 	hasRemoteSigner bool
-	// successorID is the newest link at the latest presentation of ownerNonce. A restarted process can link before its old link closes.
+	// successorID is the link of the latest presentation of ownerNonce. A restarted process can link before its old link closes.
 	successorID uint64
-	// token is younger than the member's latest request and fresh announcement, or 0. An announcement that repeats it is younger too.
+	// closedOwnerID is the owner whose link closed at closedAt, or 0.
+	closedOwnerID uint64
+	closedAt      time.Duration
+	// token is younger than the member's latest fencing request and fresh announcement, or 0. An announcement that repeats it is younger too.
 	token uint64
 	queue []Claim
 	// refused is the latest request that the owner's link has kept from a reply, and refusedAt the time of the first one with its nonce.
@@ -94,43 +104,76 @@ func (r *Registrar) getRegistration(member protocol.MemberID) *registration {
 }
 
 // SetLinks records the open links of member. A request that only the link of a dead process has blocked is queued again.
-func (r *Registrar) SetLinks(member protocol.MemberID, links wire.LinkSet) {
+func (r *Registrar) SetLinks(now time.Duration, member protocol.MemberID, links wire.LinkSet) {
 	entry := r.getRegistration(member)
 	entry.links = links
-	switch {
-	case !slices.Contains(links.ProcessIDs[:], entry.ownerID):
-		logNonce := entry.ownerNonce
-		r.removeOwner(entry)
-		if logNonce != 0 && entry.successorID != 0 && slices.Contains(links.ProcessIDs[:], entry.successorID) {
-			entry.ownerID, entry.ownerNonce = entry.successorID, logNonce
-		}
-	case !links.IsKeyShared:
+	if entry.refused != nil && !links.ContainsProcess(entry.refused.InstanceID) {
 		entry.refused = nil
+	}
+	switch {
+	case entry.ownerID != 0 && !links.ContainsProcess(entry.ownerID):
+		entry.closedOwnerID, entry.closedAt = entry.ownerID, now
+		r.ReleaseLink(member, entry.ownerID)
+	case entry.isOwnerUnreachable(now) && links.ContainsProcess(entry.closedOwnerID):
+		entry.ownerID = entry.closedOwnerID
 	}
 }
 
-// ReleaseNonce follows the halt of the process of member with logNonce. It drops that process's claims, and its link blocks no other.
-func (r *Registrar) ReleaseNonce(member protocol.MemberID, logNonce uint64) {
+// ReleaseProcess follows the halt of the process of member with instanceID. It drops that process's claims, and its link blocks no other.
+func (r *Registrar) ReleaseProcess(member protocol.MemberID, instanceID uint64) {
 	entry := r.getRegistration(member)
-	entry.queue = slices.DeleteFunc(entry.queue, func(claim Claim) bool { return claim.LogNonce == logNonce })
+	entry.queue = slices.DeleteFunc(entry.queue, func(claim Claim) bool { return claim.InstanceID == instanceID })
 	r.removeEmptyQueues()
-	if entry.refused != nil && entry.refused.LogNonce == logNonce {
+	if entry.refused != nil && entry.refused.InstanceID == instanceID {
 		entry.refused = nil
 	}
-	if entry.ownerNonce == logNonce {
-		r.removeOwner(entry)
+	r.ReleaseLink(member, instanceID)
+}
+
+// ReleaseLink ends the ownership of the link with instanceID, which has closed or whose process can no longer sign.
+func (r *Registrar) ReleaseLink(member protocol.MemberID, instanceID uint64) {
+	entry := r.getRegistration(member)
+	if entry.successorID == instanceID || !entry.links.ContainsProcess(entry.successorID) {
+		entry.successorID = 0
 	}
+	if entry.ownerID != instanceID {
+		return
+	}
+	if entry.refused != nil {
+		r.AddClaim(*entry.refused)
+	}
+	entry.ownerID, entry.refused = entry.successorID, nil
 }
 
 func (r *Registrar) removeEmptyQueues() {
 	r.waiting = slices.DeleteFunc(r.waiting, func(entry *registration) bool { return len(entry.queue) == 0 })
 }
 
-func (r *Registrar) removeOwner(entry *registration) {
-	if entry.refused != nil {
-		r.AddClaim(*entry.refused)
+// isOwnerUnreachable reports whether the latest owner has no link, but may still be signing.
+func (entry *registration) isOwnerUnreachable(now time.Duration) bool {
+	return entry.ownerID == 0 && entry.closedOwnerID != 0 && entry.closedOwnerID == entry.links.UnreachableID && now < entry.closedAt+unreachableOwnerHold
+}
+
+// isOwnerClaim reports whether claim is from the owner's process, or from another with its vote log.
+func (entry *registration) isOwnerClaim(claim *Claim) bool {
+	isOwnerLink := claim.InstanceID != 0 && (claim.InstanceID == entry.ownerID || claim.InstanceID == entry.successorID)
+	return entry.ownerID != 0 && (isOwnerLink || isSameLog(entry.ownerNonce, claim.LogNonce))
+}
+
+// isSecondProcess reports whether the sender of claim and the owner can hold the same keys. The owner's link may already use its next key.
+func (entry *registration) isSecondProcess(claim *Claim) bool {
+	return entry.ownerID != 0 && !entry.isOwnerClaim(claim) && (!claim.LacksKeys || entry.links.IsKeyShared())
+}
+
+// updateOwner follows a claim that has reached record. After a match, a fencing request or an announcement, its sender may be signing.
+func (entry *registration) updateOwner(claim *Claim, record uint64) {
+	if claim.LacksKeys || !entry.links.ContainsProcess(claim.InstanceID) || claim.Kind == KindQuery && !isSameLog(claim.LogNonce, record) {
+		return
 	}
-	entry.ownerID, entry.ownerNonce, entry.refused = 0, 0, nil
+	if !entry.isOwnerClaim(claim) {
+		entry.ownerID, entry.closedOwnerID, entry.refused = claim.InstanceID, 0, nil
+	}
+	entry.successorID, entry.ownerNonce, entry.hasRemoteSigner = claim.InstanceID, claim.LogNonce, claim.HasRemoteSigner
 }
 
 // AddClaim queues claim for TakeBatch.
@@ -150,7 +193,7 @@ func (r *Registrar) ReloadRecords() {
 		entry := r.members[member]
 		entry.token = 0
 		if entry.ownerID != 0 {
-			r.AddClaim(Claim{Presentation: Presentation{member, entry.ownerNonce, KindAnnouncement}, HasRemoteSigner: entry.hasRemoteSigner})
+			r.AddClaim(Claim{Presentation: Presentation{member, entry.ownerNonce, KindAnnouncement}, Claimant: wire.Claimant{InstanceID: entry.ownerID, HasRemoteSigner: entry.hasRemoteSigner}})
 		}
 	}
 }
@@ -169,14 +212,21 @@ func (r *Registrar) TakeBatch(now time.Duration) (batch *Batch, refusals []Respo
 			continue
 		}
 		claim := entry.queue[0]
+		if entry.isOwnerUnreachable(now) && !claim.LacksKeys && !isSameLog(entry.ownerNonce, claim.LogNonce) {
+			// The claim stays queued, so that it is answered as soon as the hold ends.
+			if !claim.isDeferred {
+				entry.queue[0].isDeferred, refusals = true, append(refusals, buildRefusal(claim))
+			}
+			continue
+		}
 		entry.queue = entry.queue[1:]
-		if entry.links.IsKeyShared && entry.ownerID != 0 && claim.LogNonce != entry.ownerNonce {
+		if entry.isSecondProcess(&claim) {
 			if entry.refused == nil || entry.refused.LogNonce != claim.LogNonce {
 				entry.refusedAt = now
 			}
 			entry.refused = &claim
 			if !entry.hasRemoteSigner || now < entry.refusedAt+maxLeasedRefusalDuration {
-				refusals = append(refusals, Response{claim, wire.NonceStatus{LogNonce: claim.LogNonce, IsRefused: true}})
+				refusals = append(refusals, buildRefusal(claim))
 				continue
 			}
 		}
@@ -184,7 +234,7 @@ func (r *Registrar) TakeBatch(now time.Duration) (batch *Batch, refusals []Respo
 		if claim.Kind == KindAnnouncement && claim.Token != 0 && claim.Token == entry.token {
 			presentation.Kind = KindFreshAnnouncement
 		}
-		if presentation.Kind != KindAnnouncement {
+		if presentation.Kind == KindRequest || presentation.Kind == KindFreshAnnouncement {
 			entry.token = 0
 		}
 		batch.claims, batch.Presentations = append(batch.claims, claim), append(batch.Presentations, presentation)
@@ -213,15 +263,10 @@ func (r *Registrar) FinishBatch(now time.Duration, batch *Batch) (responses []Re
 		if outcome.IsChanged {
 			entry.changePacer.ChargeCost(now, changeInterval)
 			r.nextBatchAt = now + syncInterval
-			entry.ownerID, entry.ownerNonce, entry.refused = 0, 0, nil
 		}
-		status := wire.NonceStatus{LogNonce: claim.LogNonce, IsMatch: outcome.IsMatch}
-		switch {
-		case outcome.IsMatch:
-			// A process presents its nonce as soon as it links, so the sender is taken to be the newest one.
-			entry.successorID, entry.hasRemoteSigner = entry.links.GetNewestID(), claim.HasRemoteSigner
-			entry.ownerID, entry.ownerNonce = cmp.Or(entry.ownerID, entry.successorID), claim.LogNonce
-		case !outcome.IsMatch && claim.Kind == KindAnnouncement:
+		entry.updateOwner(&claim, outcome.Record)
+		status := wire.NonceStatus{LogNonce: claim.LogNonce, Record: outcome.Record}
+		if claim.Kind == KindAnnouncement && outcome.Record != claim.LogNonce {
 			if entry.token == 0 {
 				entry.token = r.random.Uint64()
 			}

@@ -58,30 +58,45 @@ func (peer *testPeer) advanceClock(duration time.Duration) (responses []Response
 	return responses
 }
 
-// presentNonce returns the response to a claim of member 0.
-func (peer *testPeer) presentNonce(kind PresentationKind, logNonce, token uint64) wire.NonceStatus {
-	peer.AddClaim(Claim{Presentation: Presentation{LogNonce: logNonce, Kind: kind}, Token: token})
+// presentClaim returns the response to a claim of member 0.
+func (peer *testPeer) presentClaim(claim Claim) wire.NonceStatus {
+	peer.AddClaim(claim)
 	return peer.advanceClock(time.Second)[0].Status
 }
 
-// A token is valid until the member's next request or fresh announcement, or until the records are reloaded.
+func buildClaim(kind PresentationKind, instanceID, logNonce uint64) Claim {
+	return Claim{Presentation: Presentation{LogNonce: logNonce, Kind: kind}, Claimant: wire.Claimant{InstanceID: instanceID}}
+}
+
+func (peer *testPeer) isRefused(kind PresentationKind, instanceID, logNonce uint64) bool {
+	return peer.presentClaim(buildClaim(kind, instanceID, logNonce)).IsRefused
+}
+
+// setLinks links the given processes of member 0 under one key.
+func (peer *testPeer) setLinks(instanceIDs ...uint64) {
+	var links wire.LinkSet
+	copy(links.ProcessIDs[:], instanceIDs)
+	peer.SetLinks(peer.now, 0, links)
+}
+
+// A token is valid until the member's next fencing request or fresh announcement, or until the records are reloaded.
 func TestRegistrarFollowsModel(t *testing.T) {
 	peer, random := newTestPeer(), rand.New(rand.NewPCG(3, 4))
 	tokens, validToken, expected, freshCount := []uint64{0}, uint64(0), signer.RecordEmpty, 0
 	for range 2000 {
-		kind, logNonce, token := PresentationKind(min(1, random.IntN(4))), signer.MinLogNonce+random.Uint64N(3), tokens[max(0, len(tokens)-1-random.IntN(4))]
-		modelKind := kind
-		if kind == KindAnnouncement && token != 0 && token == validToken {
-			modelKind = KindFreshAnnouncement
+		claim := buildClaim([]PresentationKind{KindRequest, KindQuery, KindAnnouncement}[min(2, random.IntN(5))], 1, signer.MinLogNonce+random.Uint64N(3))
+		claim.Token = tokens[max(0, len(tokens)-1-random.IntN(4))]
+		modelled := claim.Presentation
+		if claim.Kind == KindAnnouncement && claim.Token != 0 && claim.Token == validToken {
+			modelled.Kind = KindFreshAnnouncement
 			freshCount++
 		}
-		if modelKind != KindAnnouncement {
+		if modelled.Kind == KindRequest || modelled.Kind == KindFreshAnnouncement {
 			validToken = 0
 		}
-		expected, _ = Presentation{LogNonce: logNonce, Kind: modelKind}.UpdateRecord(expected)
-		status := peer.presentNonce(kind, logNonce, token)
-		require.Equal(t, expected, peer.records[0])
-		require.Equal(t, expected == logNonce, status.IsMatch)
+		expected = modelled.UpdateRecord(expected).Record
+		status := peer.presentClaim(claim)
+		require.Equal(t, [2]uint64{expected, expected}, [2]uint64{peer.records[0], status.Record})
 		if status.Token != 0 && status.Token != validToken {
 			require.NotContains(t, tokens, status.Token)
 			tokens, validToken = append(tokens, status.Token), status.Token
@@ -94,82 +109,124 @@ func TestRegistrarFollowsModel(t *testing.T) {
 	require.Greater(t, freshCount, 50)
 }
 
+// The log nonces of a member's first process, and of another machine.
+const firstLogNonce, secondLogNonce = 10, 20
+
 func TestSecondProcessIsRefusedWhileFirstIsLinked(t *testing.T) {
-	const firstNonce, secondNonce = 7, 8
-	shared := wire.LinkSet{ProcessIDs: [2]uint64{2, 3}, IsKeyShared: true}
 	for name, endFirst := range map[string]func(*testPeer){
-		"closed link": func(peer *testPeer) { peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{3}}) },
-		"halt":        func(peer *testPeer) { peer.ReleaseNonce(0, firstNonce) },
+		"closed link": func(peer *testPeer) { peer.setLinks(3) },
+		"halt":        func(peer *testPeer) { peer.ReleaseProcess(0, 2) },
 	} {
-		// The first process restarts, and links again before its old link closes.
+		// The first process restarts after a floor, and links again before its old link closes.
 		peer := newTestPeer()
-		for _, links := range []wire.LinkSet{{ProcessIDs: [2]uint64{1}}, {ProcessIDs: [2]uint64{1, 2}, IsKeyShared: true}} {
-			peer.SetLinks(0, links)
-			require.True(t, peer.presentNonce(KindRequest, firstNonce, 0).IsMatch)
+		peer.setLinks(1)
+		require.False(t, peer.isRefused(KindRequest, 1, firstLogNonce))
+		peer.setLinks(1, 2)
+		require.False(t, peer.isRefused(KindQuery, 2, firstLogNonce+1))
+		peer.setLinks(2)
+		peer.setLinks(2, 3)
+		peer.ReleaseProcess(0, 3)
+		for _, kind := range []PresentationKind{KindAnnouncement, KindQuery, KindRequest} {
+			require.Equal(t, wire.NonceStatus{LogNonce: secondLogNonce, IsRefused: true}, peer.presentClaim(buildClaim(kind, 3, secondLogNonce)), name)
 		}
-		peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{2}})
-		peer.SetLinks(0, shared)
-		peer.ReleaseNonce(0, secondNonce)
-		for _, kind := range []PresentationKind{KindAnnouncement, KindRequest} {
-			require.Equal(t, wire.NonceStatus{LogNonce: secondNonce, IsRefused: true}, peer.presentNonce(kind, secondNonce, 0), name)
-		}
-		require.True(t, peer.presentNonce(KindRequest, firstNonce, 0).IsMatch, name)
+		require.EqualValues(t, firstLogNonce+1, peer.presentClaim(buildClaim(KindQuery, 2, firstLogNonce+1)).Record, name)
 
 		endFirst(peer)
 		responses := peer.advanceClock(time.Second)
 		require.Len(t, responses, 1, name)
-		require.Equal(t, wire.NonceStatus{LogNonce: secondNonce}, responses[0].Status, name)
+		require.Equal(t, wire.NonceStatus{LogNonce: secondLogNonce}, responses[0].Status, name)
 		require.Equal(t, signer.RecordUnknown, peer.records[0], name)
+	}
+}
+
+// The record of a rebooted process matches nothing until its announcement, but it votes before that.
+func TestFencingRequestMakesItsLinkTheOwner(t *testing.T) {
+	for kind, expected := range map[PresentationKind]bool{KindQuery: false, KindRequest: true} {
+		peer := newTestPeer()
+		peer.records[0] = signer.RecordUnknown
+		peer.setLinks(1, 2)
+		require.False(t, peer.isRefused(kind, 1, firstLogNonce))
+		require.Equal(t, expected, peer.isRefused(KindRequest, 2, secondLogNonce))
 	}
 }
 
 func TestHaltedProcessEndsNoRecord(t *testing.T) {
 	peer := newTestPeer()
-	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1}})
-	peer.presentNonce(KindRequest, 7, 0)
-	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1, 2}, IsKeyShared: true})
-	require.True(t, peer.presentNonce(KindRequest, 8, 0).IsRefused)
-	peer.AddClaim(Claim{Presentation: Presentation{LogNonce: 8}})
-	peer.ReleaseNonce(0, 8)
-	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{2}})
+	peer.setLinks(1, 2)
+	require.False(t, peer.isRefused(KindQuery, 1, firstLogNonce))
+	require.True(t, peer.isRefused(KindRequest, 2, secondLogNonce))
+	peer.AddClaim(buildClaim(KindRequest, 2, secondLogNonce))
+	peer.ReleaseProcess(0, 2)
+	peer.setLinks(2)
 	require.Empty(t, peer.advanceClock(time.Second))
-	require.True(t, peer.presentNonce(KindRequest, 7, 0).IsMatch)
+	require.EqualValues(t, firstLogNonce, peer.records[0])
 }
 
 func TestHungNodeBlocksItsRebootedSignerOnlyUntilItMustRecover(t *testing.T) {
 	for _, hasRemoteSigner := range []bool{false, true} {
-		peer := newTestPeer()
-		peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1}})
-		peer.AddClaim(Claim{Presentation: Presentation{LogNonce: 7}, HasRemoteSigner: hasRemoteSigner})
-		peer.advanceClock(time.Second)
+		peer, first := newTestPeer(), buildClaim(KindQuery, 1, firstLogNonce)
+		peer.setLinks(1)
+		first.HasRemoteSigner = hasRemoteSigner
+		peer.presentClaim(first)
 		peer.ReloadRecords()
-		peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1, 2}, IsKeyShared: true})
+		peer.setLinks(1, 2)
 		// Each new nonce waits for the whole duration.
-		for _, logNonce := range []uint64{8, 9} {
+		for _, logNonce := range []uint64{secondLogNonce, 2 * secondLogNonce} {
 			peer.advanceClock(time.Minute)
-			for range 1 + PauseLimit/time.Second {
-				require.True(t, peer.presentNonce(KindRequest, logNonce, 0).IsRefused)
+			for range 1 + SilenceLimit/time.Second {
+				require.True(t, peer.isRefused(KindRequest, 2, logNonce))
 			}
 		}
-		require.Equal(t, wire.NonceStatus{LogNonce: 9, IsRefused: !hasRemoteSigner}, peer.presentNonce(KindRequest, 9, 0))
+		require.Equal(t, !hasRemoteSigner, peer.isRefused(KindRequest, 2, 2*secondLogNonce))
 	}
 }
 
-func TestProcessWithNextKeysIsNotRefused(t *testing.T) {
-	peer := newTestPeer()
-	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1}})
-	peer.presentNonce(KindRequest, 7, 0)
-	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1, 2}})
-	require.False(t, peer.presentNonce(KindRequest, 8, 0).IsRefused)
+// The owner has renewed its link with its next key, or the other process has only that key.
+func TestOnlyProcessWithoutKeysInOfficeIsNotRefused(t *testing.T) {
+	for _, lacksKeys := range []bool{false, true} {
+		peer, other := newTestPeer(), buildClaim(KindRequest, 2, secondLogNonce)
+		peer.SetLinks(peer.now, 0, wire.LinkSet{ProcessIDs: [2]uint64{1, 2}, IdentityKeys: [2]protocol.PublicKey{{1}, {2}}})
+		require.False(t, peer.isRefused(KindQuery, 1, firstLogNonce))
+		other.LacksKeys = lacksKeys
+		require.Equal(t, !lacksKeys, peer.presentClaim(other).IsRefused)
+		require.False(t, peer.isRefused(KindAnnouncement, 1, firstLogNonce), "the other process must not lock out the voting one")
+
+		other.LacksKeys = false
+		require.True(t, peer.presentClaim(other).IsRefused)
+		peer.ReleaseLink(0, 1)
+		require.False(t, peer.advanceClock(time.Second)[0].Status.IsRefused)
+	}
+}
+
+// The owner may be running behind a partition, so its successor gets a witness only after it must have begun a recovery.
+func TestUnreachableOwnerBlocksAnotherNonceUntilItMustRecover(t *testing.T) {
+	const minCloseDelay = 2500 * time.Millisecond
+	for _, test := range []struct {
+		unreachableID, logNonce uint64
+		isHeld                  bool
+	}{{1, secondLogNonce, true}, {0, secondLogNonce, false}, {1, firstLogNonce, false}} {
+		peer := newTestPeer()
+		peer.setLinks(1)
+		require.False(t, peer.isRefused(KindQuery, 1, firstLogNonce))
+		cutAt := peer.now
+		peer.advanceClock(minCloseDelay)
+		peer.setLinks()
+		peer.SetLinks(peer.now, 0, wire.LinkSet{ProcessIDs: [2]uint64{2}, UnreachableID: test.unreachableID})
+		require.Equal(t, test.isHeld, peer.isRefused(KindRequest, 2, test.logNonce))
+		if test.isHeld {
+			require.Empty(t, peer.advanceClock(cutAt+SilenceLimit-peer.now))
+			require.False(t, peer.advanceClock(time.Second)[0].Status.IsRefused)
+		}
+	}
 }
 
 func TestFailedSyncYieldsNoResponse(t *testing.T) {
 	peer := newTestPeer()
 	peer.syncErr = errors.ErrUnsupported
-	peer.AddClaim(Claim{Presentation: Presentation{LogNonce: 7}})
+	peer.AddClaim(buildClaim(KindQuery, 1, firstLogNonce))
 	require.Empty(t, peer.advanceClock(time.Second))
 	peer.syncErr = nil
-	require.True(t, peer.presentNonce(KindRequest, 7, 0).IsMatch)
+	require.EqualValues(t, firstLogNonce, peer.presentClaim(buildClaim(KindQuery, 1, firstLogNonce)).Record)
 }
 
 func TestFloodCausesBoundedSyncs(t *testing.T) {

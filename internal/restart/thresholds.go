@@ -55,8 +55,8 @@ func (f *Fence) addMatch(member protocol.MemberID) {
 	}
 }
 
-// getWitnessThreshold returns the number of witnesses that leaves n-q-1 other members unreached. A joiner is not among the n, and so needs q+1.
-func (f *Fence) getWitnessThreshold() int {
+// GetWitnessThreshold returns the number of witnesses that leaves n-q-1 other members unreached. A joiner is not among the n, and so needs q+1.
+func (f *Fence) GetWitnessThreshold() int {
 	if f.state.Verifier.MemberSet.FindMember(f.self) == nil {
 		return f.state.Verifier.QuorumSize + 1
 	}

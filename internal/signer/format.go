@@ -25,9 +25,11 @@ import (
 const (
 	logMagic = "laketon/vote-log"
 	// initialLogVersion is that of an unused log, and of one that only programs without abstentions and nonce records have opened.
-	// Those programs refuse logVersion, because they could commit after an abstention.
+	// Those programs refuse the later versions, because they could commit after an abstention.
 	initialLogVersion = 1
-	logVersion        = 2
+	// recordsLogVersion has nonce records, and logVersion also the log's own nonces.
+	recordsLogVersion = 2
+	logVersion        = 3
 
 	blockSize       = 4096
 	superblockCount = 2
@@ -105,12 +107,14 @@ type superblock struct {
 	gapSequence uint64
 	// riskSequence is the first sequence after AcceptRisk, or 0.
 	riskSequence uint64
+	// nonces are those that a marker has held for this log.
+	nonces nonceList
 }
 
 func (s *superblock) Transcode(c *codec.Codec) {
 	c.Uint8(&s.version)
-	if s.version != initialLogVersion && s.version != logVersion {
-		c.Fail("logVersion=%d, expected %d or %d", s.version, initialLogVersion, logVersion)
+	if s.version < initialLogVersion || s.version > logVersion {
+		c.Fail("logVersion=%d, expected %d to %d", s.version, initialLogVersion, logVersion)
 	}
 	c.Uint32(&s.blockCount)
 	s.identity.Transcode(c)
@@ -118,7 +122,9 @@ func (s *superblock) Transcode(c *codec.Codec) {
 	c.Bool(&s.isRepairing)
 	s.floor.TranscodeFields(c)
 	c.Uint64(&s.gapSequence)
-	c.Uint64(&s.riskSequence)
+	if c.Uint64(&s.riskSequence); s.version == logVersion {
+		s.nonces.Transcode(c)
+	}
 }
 
 func (s *superblock) encodeBlock() []byte {

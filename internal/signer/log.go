@@ -48,8 +48,6 @@ type Options struct {
 	FreshLogNonce uint64
 	// NonceFile holds the [NonceRecords]. If it is nil, as for a log that is only inspected, there are none, and the log keeps its version.
 	NonceFile File
-	// IsJoiner is set for a member that the genesis does not list.
-	IsJoiner bool
 	// MinSetNumber is a member set that is known to have taken office, although the trust store may lack it.
 	MinSetNumber uint32
 	// BlockCount is the size of a copy in 4 KiB blocks, or 0 for

@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -29,7 +28,8 @@ type markerContent struct {
 	// logNonce is 0 until a start finds that the log matches digest.
 	logNonce uint64
 	// confirmedSet is the hash of the latest member set in which the log was confirmed, or zero.
-	confirmedSet protocol.Hash
+	confirmedSet     protocol.Hash
+	supersededNonces nonceList
 }
 
 // Transcode implements [codec.Value].
@@ -41,6 +41,7 @@ func (content *markerContent) Transcode(c *codec.Codec) {
 	new(protocol.Hash).Transcode(c)
 	c.Uint64(&content.logNonce)
 	content.confirmedSet.Transcode(c)
+	content.supersededNonces.Transcode(c)
 }
 
 func newMemoryMarker() MemoryFile { return codec.Encode(new(markerContent)) }
@@ -101,10 +102,18 @@ func (s *Signer) loadMarker() error {
 			return err
 		}
 	} else if content.logNonce >= MinLogNonce {
-		s.logNonce, s.confirmedSet = content.logNonce, content.confirmedSet
+		s.nonces, s.confirmedSet = LogNonces{content.logNonce, content.supersededNonces}, content.confirmedSet
 	} else {
 		// The marker is from keygen, from AcceptRisk or from a release without log nonces. None of these leaves a vote from an unconfirmed log.
 		s.confirmedSet = s.log.getLastRecord().Statement.MemberSetHash
+		if s.IsRiskAccepted() && s.log.wasLostAtAcceptance() && s.log.nonceRecords != nil {
+			// The member now counts as faulty. With unknown records, every other member of a bare quorum would need AcceptRisk too.
+			s.log.nonceRecords.fillMissingRecords()
+		}
+	}
+	if s.matchesMarker && s.log.nonceRecords != nil && s.log.state.nonces[0] != s.nonces.Current {
+		// That write lists the nonce before the first signature.
+		s.pendingHorizon = new(Position)
 	}
 	return s.updateMarker()
 }
@@ -115,7 +124,7 @@ func (s *Signer) revokeRisk() error {
 		return nil
 	}
 	state := &s.log.state
-	state.isLost = state.floor == recreatedFloor || state.floor != Position{} && state.riskSequence == state.gapSequence+1
+	state.isLost = s.log.wasLostAtAcceptance()
 	state.riskSequence, s.history.isLost = 0, state.isLost
 	if s.log.unrepaired != nil {
 		return nil // The repair writes state.
@@ -134,8 +143,8 @@ func (s *Signer) updateMarker() error {
 		return nil
 	}
 	if s.markerPosition = (Position{}); s.matchesMarker {
-		content.digest, content.logNonce = computeLogDigest(s.history.floor, last), s.logNonce
-		content.confirmedSet = s.GetConfirmedSet()
+		content.digest, content.logNonce = computeLogDigest(s.history.floor, last), s.nonces.Current
+		content.confirmedSet, content.supersededNonces = s.GetConfirmedSet(), s.nonces.superseded
 	}
 	if err := writeMarker(s.marker, content); err != nil {
 		return s.stopSigning(err)
@@ -150,9 +159,6 @@ func (s *Signer) MatchesMarker() bool {
 	defer s.mutex.Unlock()
 	return s.matchesMarker
 }
-
-// GetLogNonce returns the nonce by which other members tell this log from any other log or copy. It lasts as long as the marker.
-func (s *Signer) GetLogNonce() uint64 { return s.logNonce }
 
 // SetConfirmedSet notes that the log is confirmed in the member set memberSetHash. It does no I/O: the next write of the log puts that in the marker.
 func (s *Signer) SetConfirmedSet(memberSetHash protocol.Hash) {
@@ -170,9 +176,3 @@ func (s *Signer) GetConfirmedSet() protocol.Hash {
 
 // GetNonceRecords returns the content of [Options.NonceFile], or nil.
 func (s *Signer) GetNonceRecords() *NonceRecords { return s.log.nonceRecords }
-
-func drawLogNonce() uint64 {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // It never fails.
-	return max(MinLogNonce, binary.BigEndian.Uint64(random[:]))
-}

@@ -2,12 +2,14 @@ package signer
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -47,6 +49,27 @@ func CreateMarkerFile(ownerKey protocol.PublicKey) error {
 // RemoveMarkerFile removes the marker of the member with ownerKey, if it has one.
 func RemoveMarkerFile(ownerKey protocol.PublicKey) error {
 	return errors.Join(os.RemoveAll(GetMarkerPath(ownerKey)), os.RemoveAll(getUnusedTokenPath(ownerKey)))
+}
+
+// HasApplicantMarker reports whether [Options.AttachMarkerFile] will find a marker for the unused log at logPath.
+// A firm that has not joined knows its owner key only by ownerChecksum, the field OwnerKey of [protocol.KeyChecksums].
+func HasApplicantMarker(ownerChecksum uint32, logPath string) bool {
+	hasDigest := func(path string) bool {
+		content, _ := os.ReadFile(path) // A missing marker has no digest.
+		return readMarker(MemoryFile(content)).digest != protocol.Hash{}
+	}
+	for _, directory := range []string{getMarkerDirectory(), filepath.Dir(getUnusedTokenPath(protocol.PublicKey{}))} {
+		entries, _ := os.ReadDir(directory) // A missing directory has no entries.
+		for _, entry := range entries {
+			var record protocol.MemberRecord
+			ownerKey, _ := hex.DecodeString(entry.Name()[strings.LastIndex(entry.Name(), "-")+1:]) // Another name fails the checksum.
+			copy(record.OwnerKey[:], ownerKey)
+			if record.ComputeKeyChecksums().OwnerKey == ownerChecksum && (hasUnusedToken(record.OwnerKey, logPath) || hasDigest(GetMarkerPath(record.OwnerKey))) {
+				return true
+			}
+		}
+	}
+	return hasDigest(findMarkerLocation(getMarkerDirectory(), logPath).getRiskMarkerPath())
 }
 
 // AttachMarkerFile sets options.Marker to the marker of options.OwnerKey. If that fails, it logs a warning and uses one in

@@ -56,3 +56,23 @@ func TestUnwritableMarkerLeavesLogUnconfirmed(t *testing.T) {
 	require.NoError(t, closeMarker())
 	require.NoFileExists(t, GetMarkerPath(options.OwnerKey))
 }
+
+func TestApplicantHasMarkerOnlyFromKeygen(t *testing.T) {
+	record, logPath := protocol.MemberRecord{OwnerKey: protocol.PublicKey{1}}, filepath.Join(t.TempDir(), LogFileName)
+	directory, err := os.MkdirTemp("/dev/shm", "")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	t.Setenv(MarkerDirectoryVariable, directory)
+	checksum := record.ComputeKeyChecksums().OwnerKey
+	require.NoError(t, os.WriteFile(logPath, nil, 0o600))
+	require.False(t, HasApplicantMarker(checksum, logPath))
+
+	require.NoError(t, CreateUnusedToken(record.OwnerKey, logPath))
+	require.True(t, HasApplicantMarker(checksum, logPath))
+	require.False(t, HasApplicantMarker(checksum+1, logPath))
+	require.False(t, HasApplicantMarker(checksum, filepath.Join(t.TempDir(), LogFileName)), "the token is for another directory")
+
+	require.NoError(t, RemoveMarkerFile(record.OwnerKey))
+	require.NoError(t, CreateMarkerFile(record.OwnerKey))
+	require.True(t, HasApplicantMarker(checksum, logPath))
+}

@@ -25,7 +25,7 @@ const (
 	RecordUnknown uint64 = iota
 	// RecordEmpty matches any nonce, because its member has never presented one.
 	RecordEmpty
-	// RecordJoined is a joiner's record of a member that has presented no nonce to it, but may have to the earlier members.
+	// RecordJoined is what a joiner of an earlier release stored in place of RecordEmpty.
 	RecordJoined
 	MinLogNonce
 )
@@ -123,7 +123,7 @@ func (records *NonceRecords) GetSyncedRecord(member protocol.MemberID) (record u
 func (records *NonceRecords) SetRecord(member protocol.MemberID, record uint64) {
 	records.writeMutex.Lock()
 	defer records.writeMutex.Unlock()
-	if stored, _ := records.decodeSlot(records.content, member); record == stored {
+	if stored, isValid := records.decodeSlot(records.content, member); isValid && record == stored {
 		return
 	}
 	offset, slot := int(member)*nonceSlotSize, records.encodeSlot(member, record)
@@ -162,28 +162,23 @@ func (records *NonceRecords) Sync() error {
 	return nil
 }
 
-// fillMissingRecords sets each record that the file lacks to initial.
-func (records *NonceRecords) fillMissingRecords(initial uint64) {
+// fillMissingRecords sets each record that the file lacks to RecordEmpty.
+func (records *NonceRecords) fillMissingRecords() {
 	for member := range protocol.MemberID(nonceFileSize / nonceSlotSize) {
 		if _, isValid := records.decodeSlot(records.content, member); !isValid {
-			records.SetRecord(member, initial)
+			records.SetRecord(member, RecordEmpty)
 		}
 	}
 }
 
 // attachNonceRecords reads the records, and prepares the upgrade of a log of initialLogVersion, which completeRepair makes durable.
-// No process has replied to a request with such a log, so its records start empty. Those of a member that joins later
-// start as RecordJoined, because the other members may have moved to another machine without asking it.
+// No process has replied to a request with such a log, so its records start empty.
 func (log *voteLog) attachNonceRecords(options Options) (err error) {
 	if log.nonceRecords, err = readNonceRecords(options.NonceFile, log.state.identity); err != nil {
 		return err
 	}
 	if log.state.version == initialLogVersion {
-		initial := RecordEmpty
-		if options.IsJoiner && len(log.records) == 0 {
-			initial = RecordJoined
-		}
-		log.nonceRecords.fillMissingRecords(initial)
+		log.nonceRecords.fillMissingRecords()
 		log.isUpgrading = true
 	}
 	log.state.version = logVersion

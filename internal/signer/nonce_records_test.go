@@ -73,7 +73,7 @@ func TestFirstStartUpgradesReleasedLog(t *testing.T) {
 	upgraded, expected := m.startSigner(t), inspected.TakeLoggedRequests()
 	require.NotEmpty(t, expected)
 	require.Equal(t, expected, upgraded.TakeLoggedRequests())
-	require.Equal(t, []byte{2, 2, 2, 2}, m.listVersions())
+	require.Equal(t, []byte{3, 3, 3, 3}, m.listVersions())
 	require.True(t, upgraded.MatchesMarker())
 	require.Equal(t, upgraded.GetLogNonce(), m.startSigner(t).GetLogNonce())
 	require.Equal(t, expected[len(expected)-1].Statement.MemberSetHash, m.startSigner(t).GetConfirmedSet())
@@ -103,7 +103,7 @@ func TestInterruptedUpgradeIsHarmless(t *testing.T) {
 				}
 				restarted := m.startSigner(t)
 				require.True(t, restarted.MatchesMarker())
-				require.Equal(t, []byte{2, 2, 2, 2}, m.listVersions())
+				require.Equal(t, []byte{3, 3, 3, 3}, m.listVersions())
 				for member := range protocol.MemberID(protocol.MaxMemberCount) {
 					require.Equal(t, RecordEmpty, restarted.GetNonceRecords().GetRecord(member))
 				}
@@ -132,16 +132,6 @@ func TestLostRecordIsUnknown(t *testing.T) {
 		require.NoError(t, records.Sync())
 		test.damage(m)
 		require.Equal(t, test.expected, m.startSigner(t).GetNonceRecords().GetRecord(1), name)
-	}
-}
-
-func TestOnlyNewJoinerStartsWithJoinedRecords(t *testing.T) {
-	for f, expected := range map[*fixture]uint64{newFixture(t): RecordJoined, newFixture(t).signRounds(1, 1): RecordEmpty} {
-		options := testOptions
-		options.NonceFile, options.IsJoiner = new(signertest.File), true
-		opened, err := Open(testNetworkID, hashKeys(1), f.getCopies(), options)
-		require.NoError(t, err)
-		require.Equal(t, expected, opened.GetNonceRecords().GetRecord(1))
 	}
 }
 

@@ -130,6 +130,10 @@ func (log *voteLog) mergeState(scanned *scannedCopy) error {
 	}
 	log.state.version = max(log.state.version, scanned.state.version)
 	log.state.isLost = log.state.isLost || scanned.state.isLost
+	// Any list is safe, and the one with the later floor is the newer.
+	if !scanned.state.floor.IsBefore(log.state.floor) && scanned.state.nonces != (nonceList{}) {
+		log.state.nonces = scanned.state.nonces
+	}
 	log.state.floor = selectLater(log.state.floor, scanned.state.floor)
 	log.state.gapSequence = max(log.state.gapSequence, scanned.state.gapSequence)
 	log.state.riskSequence = max(log.state.riskSequence, scanned.state.riskSequence)
@@ -299,7 +303,7 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 	}
 	if log.state.isLost {
 		log.state.gapSequence, log.state.riskSequence = log.getLastRecord().sequence, 0
-		log.state.version = logVersion // The lost part may have had it.
+		log.state.version = max(log.state.version, recordsLogVersion) // The lost part may have had it.
 	}
 	if options.NonceFile != nil {
 		if err := log.attachNonceRecords(options); err != nil {
@@ -338,6 +342,18 @@ func (log *voteLog) completeRepair() error {
 // recreatedFloor marks a log as recreated. It excludes nothing, because every horizon is above it.
 var recreatedFloor = Position{Round: 1}
 
+func (log *voteLog) isRiskAccepted() bool {
+	return log.getLastRecord().headerVoteSequence < log.state.riskSequence
+}
+
+// wasLostAtAcceptance reports whether the log was lost when its present risk was accepted.
+func (log *voteLog) wasLostAtAcceptance() bool {
+	state := &log.state
+	// An earlier release moved riskSequence at a repetition.
+	wasRepeated := state.floor == recreatedFloor && log.getLastRecord().headerVoteSequence <= state.gapSequence
+	return wasRepeated || state.floor != Position{} && state.riskSequence == state.gapSequence+1
+}
+
 // AcceptRisk repairs copies from what is readable and ends the lost state without
 // a horizon. The member may then contradict a statement that the log has lost.
 // It takes effect only while the log matches options.Marker, in which the next start puts a new log nonce. No Signer may have copies open.
@@ -349,7 +365,10 @@ func AcceptRisk(copies [2]File, options Options) error {
 	if log.state.isLost {
 		log.state.floor = selectLater(log.state.floor, recreatedFloor)
 	}
-	log.state.isLost, log.state.riskSequence = false, log.getLastRecord().sequence+1
+	// A repetition keeps riskSequence, which shows whether the log was lost.
+	if log.state.isLost = false; !log.isRiskAccepted() {
+		log.state.riskSequence = log.getLastRecord().sequence + 1
+	}
 	if err := log.writeState(log.state); err != nil {
 		return fmt.Errorf("write vote log: %w", err)
 	}

@@ -167,7 +167,7 @@ func TestRefuseIncompatibleLog(t *testing.T) {
 	}
 	require.Equal(t, expected, f.getContents())
 	copy(expected[1], encodeFrame(append([]byte(logMagic), logVersion+1)))
-	require.ErrorContains(t, loadFixture(t, expected).openSigner(), "logVersion=3, expected 1 or 2")
+	require.ErrorContains(t, loadFixture(t, expected).openSigner(), "logVersion=4, expected 1 to 3")
 }
 
 // TestRandomFaultsForgetNoStatement interleaves requests with power losses,

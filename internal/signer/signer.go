@@ -88,7 +88,6 @@ type Signer struct {
 	initialKeys  Keys
 	marker       Marker
 	minSetNumber uint32
-	logNonce     uint64
 	isDiskFull   atomic.Bool
 
 	// writeMutex serializes Sign and RecordHorizon, and guards the fields of this group.
@@ -105,12 +104,13 @@ type Signer struct {
 	// isFloorWitnessed is set by RecordHorizon.
 	isFloorWitnessed bool
 
-	// mutex guards the fields below and is never held during I/O. Changing log, history or
+	// mutex guards the fields below and is never held during I/O. Changing log, history, nonces or
 	// matchesMarker takes both mutexes, so either suffices for reading them.
 	mutex            sync.Mutex
 	log              *voteLog
 	history          history
 	matchesMarker    bool
+	nonces           LogNonces
 	releasedSequence uint64
 	loggedRequests   []Request
 }
@@ -132,7 +132,7 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 		initialKeys:  keys,
 		marker:       options.Marker,
 		minSetNumber: options.MinSetNumber,
-		logNonce:     cmp.Or(options.FreshLogNonce, drawLogNonce()),
+		nonces:       LogNonces{Current: cmp.Or(options.FreshLogNonce, drawLogNonce())},
 		log:          log,
 		history:      history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
 	}
@@ -319,7 +319,7 @@ func (s *Signer) stopSigning(cause error) error {
 	return s.failure
 }
 
-// RecordHorizon durably raises the floor to horizon, ends the lost state and makes the log match its marker.
+// RecordHorizon durably raises the floor to horizon, ends the lost state, advances the log nonce and makes the log match its marker.
 // Nothing at or below the floor is signed again, even if it is logged, except for skip votes after AcceptRisk.
 // After ErrLogFull, the signer records horizon before its next signature.
 func (s *Signer) RecordHorizon(horizon Position) error { return s.recordFloor(horizon, true) }
@@ -330,7 +330,12 @@ func (s *Signer) RaiseFloor(floor Position) error { return s.recordFloor(floor, 
 func (s *Signer) recordFloor(horizon Position, isWitnessed bool) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.isFloorWitnessed = s.isFloorWitnessed || isWitnessed
+	if isWitnessed {
+		s.isFloorWitnessed = true
+		if err := s.advanceLogNonce(); err != nil {
+			return err
+		}
+	}
 	if s.pendingHorizon != nil {
 		horizon = selectLater(horizon, *s.pendingHorizon)
 	}
@@ -341,13 +346,17 @@ func (s *Signer) recordFloor(horizon Position, isWitnessed bool) error {
 func (s *Signer) writeHorizon(horizon Position) error {
 	state := s.log.state
 	state.isLost, state.floor = false, selectLater(state.floor, horizon)
+	matchesMarker := s.matchesMarker || s.isFloorWitnessed
+	if matchesMarker && state.version == logVersion {
+		state.nonces.addNonce(s.nonces.Current)
+	}
 	if state != s.log.state {
 		if err := s.log.writeState(state); err != nil {
 			return s.handleWriteError(err)
 		}
 	}
 	s.mutex.Lock()
-	s.log.state, s.history.isLost, s.history.floor, s.matchesMarker = state, false, state.floor, s.matchesMarker || s.isFloorWitnessed
+	s.log.state, s.history.isLost, s.history.floor, s.matchesMarker = state, false, state.floor, matchesMarker
 	s.mutex.Unlock()
 	return s.updateMarker()
 }
@@ -373,7 +382,7 @@ func (s *Signer) GetMinSetNumber() uint32 { return s.minSetNumber }
 func (s *Signer) IsRiskAccepted() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.log.getLastRecord().headerVoteSequence < s.log.state.riskSequence
+	return s.log.isRiskAccepted()
 }
 
 // Contains reports whether the log accounts for statement: it is logged, at or

@@ -14,8 +14,10 @@ const maxSummaryEntryCount = 2 * (DefaultBlockCount + retainedSealBatchCount)
 type Summary struct {
 	history        history
 	isRiskAccepted bool
-	logNonce       uint64
-	confirmedSet   protocol.Hash
+	nonces         LogNonces
+	// hasMarker is the signer's MatchesMarker.
+	hasMarker    bool
+	confirmedSet protocol.Hash
 }
 
 // BuildSummary returns the summary of the log.
@@ -23,7 +25,7 @@ func (s *Signer) BuildSummary() Summary {
 	isRiskAccepted := s.IsRiskAccepted()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary := Summary{history: s.buildReportedHistory(), isRiskAccepted: isRiskAccepted, logNonce: s.logNonce, confirmedSet: s.GetConfirmedSet()}
+	summary := Summary{history: s.buildReportedHistory(), isRiskAccepted: isRiskAccepted, nonces: s.nonces, hasMarker: s.matchesMarker, confirmedSet: s.GetConfirmedSet()}
 	summary.history.entries = slices.Clone(s.history.entries)
 	return summary
 }
@@ -43,7 +45,8 @@ func (s *Signer) FindPosition(statement protocol.Statement) (position Position, 
 // Transcode implements [codec.Value].
 func (summary *Summary) Transcode(c *codec.Codec) {
 	h := &summary.history
-	c.Uint64(&summary.logNonce)
+	summary.nonces.Transcode(c)
+	c.Bool(&summary.hasMarker)
 	summary.confirmedSet.Transcode(c)
 	c.Bool(&summary.isRiskAccepted)
 	c.Bool(&h.isLost)
@@ -95,7 +98,12 @@ func (summary *Summary) IsRiskAccepted() bool { return summary.isRiskAccepted }
 func (*Summary) MatchesMarker() bool { return false }
 
 // GetLogNonce is as [Signer.GetLogNonce]. It returns 0 until the remote signer has opened its log.
-func (summary *Summary) GetLogNonce() uint64 { return summary.logNonce }
+func (summary *Summary) GetLogNonce() uint64 { return summary.nonces.Current }
+
+// AcceptsRecord is as [Signer.AcceptsRecord].
+func (summary *Summary) AcceptsRecord(record uint64) bool {
+	return summary.hasMarker && summary.nonces.AcceptsRecord(record)
+}
 
 // GetConfirmedSet is as [Signer.GetConfirmedSet].
 func (summary *Summary) GetConfirmedSet() protocol.Hash { return summary.confirmedSet }

@@ -16,6 +16,7 @@ type UnloggedRequest struct {
 	Ticket        *TicketInput
 	Complaint     *protocol.Complaint
 	RoundReport   *protocol.RoundReport
+	Replacement   *protocol.RecordReplacement
 	Gateway       *protocol.GatewayStatement
 	// ProbeAnswer is signed in protocol.DomainProbe.
 	ProbeAnswer codec.Value
@@ -53,6 +54,8 @@ func (s *Signer) SignUnlogged(request UnloggedRequest) (UnloggedResult, error) {
 		result.Share = keys.SignVote(request.Complaint.BuildMessage(networkID))
 	case request.RoundReport != nil:
 		result.Signature = keys.SignIdentity(request.RoundReport.BuildMessage(networkID))
+	case request.Replacement != nil:
+		result.Signature = keys.SignIdentity(request.Replacement.BuildMessage(networkID))
 	case request.Gateway != nil && request.Gateway.Kind == protocol.GatewayStorage:
 		result.Share = keys.SignVote(request.Gateway.BuildMessage(networkID))
 	case request.Gateway != nil && request.Gateway.Kind.IsValid():

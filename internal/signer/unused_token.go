@@ -66,13 +66,18 @@ func CreateUnusedToken(ownerKey protocol.PublicKey, logPath string) error {
 	return errors.Join(os.RemoveAll(path), atomicfile.CreateFile(path, []byte(token), 0o644))
 }
 
-// takeUnusedToken removes the token for ownerKey and the sentinel of logPath, and reports whether they matched.
-func takeUnusedToken(ownerKey protocol.PublicKey, logPath string) bool {
+func hasUnusedToken(ownerKey protocol.PublicKey, logPath string) bool {
 	path := getUnusedTokenPath(ownerKey)
 	var token []byte
 	if hasTrustedOwner(path, 0) {
 		token, _ = os.ReadFile(path)
 	}
 	expected, err := buildUnusedToken(ownerKey, logPath)
-	return errors.Join(err, os.Remove(getSentinelPath(logPath)), os.Remove(path)) == nil && string(token) == expected
+	return err == nil && string(token) == expected
+}
+
+// takeUnusedToken removes the token for ownerKey and the sentinel of logPath, and reports whether they matched.
+func takeUnusedToken(ownerKey protocol.PublicKey, logPath string) bool {
+	hasToken := hasUnusedToken(ownerKey, logPath)
+	return errors.Join(os.Remove(getSentinelPath(logPath)), os.Remove(getUnusedTokenPath(ownerKey))) == nil && hasToken
 }

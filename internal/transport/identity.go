@@ -17,7 +17,7 @@ import (
 
 // formatProtocolName returns the ALPN name of the peer protocol on one network.
 func formatProtocolName(networkID [32]byte) string {
-	return fmt.Sprintf("laketon-link/3/%x", networkID)
+	return fmt.Sprintf("laketon-link/4/%x", networkID)
 }
 
 // identity is the local key with the TLS configuration that presents it, in either role.

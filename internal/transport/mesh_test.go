@@ -13,8 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"laketon.example/laketon/internal/wire"
 )
 
 func TestDeliverFramesUpToLaneLimits(t *testing.T) {
@@ -116,7 +114,9 @@ func TestReportOpenLinkOfPausedProcess(t *testing.T) {
 	second.Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: []byte("request")})
 	nodes[0].waitForFrames(t, 1)
 	paths := nodes[0].waitForDatagrams(t, 1, true)
-	require.Equal(t, wire.LinkSet{ProcessIDs: [2]uint64{nodes[1].instanceID, second.instanceID}, IsKeyShared: true}, paths[len(paths)-1].Links)
+	require.Equal(t, [2]uint64{nodes[1].instanceID, second.instanceID}, paths[len(paths)-1].Links.ProcessIDs)
+	require.Equal(t, nodes[0].instanceID, paths[len(paths)-1].Links.OwnID)
+	require.True(t, paths[len(paths)-1].Links.IsKeyShared())
 	require.Equal(t, []int{1}, nodes[0].getStates(1))
 }
 

@@ -55,6 +55,8 @@ type peerState struct {
 	// deniedUntil delays the next dial likewise, after the peer has said that this member is expelled or has another protocol.
 	deniedUntil atomic.Int64
 	resolution  atomic.Pointer[resolution]
+	// unreachableID is that of wire.LinkSet.
+	unreachableID atomic.Uint64
 
 	// Mesh.mutex guards changes to the fields of this group.
 	entries      atomicSlice[Peer]
@@ -92,9 +94,9 @@ func (p *peerState) hasKey(identityKey [32]byte) bool {
 // describePath returns what holds for all of links, which are those of one peer, and whether datagrams fail on any.
 func describePath(links []*link) (path wire.Path, isBlocked bool) {
 	path = wire.Path{HasDatagrams: true}
-	path.Links.IsKeyShared = len(links) == maxProcessCount && links[0].identityKey == links[1].identityKey
 	for index, l := range links {
-		path.Links.ProcessIDs[index] = max(l.InstanceID, 1)
+		path.Links.ProcessIDs[index], path.Links.IdentityKeys[index], path.Links.OwnID = max(l.InstanceID, 1), l.identityKey, max(l.mesh.instanceID, 1)
+		path.Links.UnreachableID = l.peer.unreachableID.Load()
 		roundTrip, isLinkBlocked := l.path.getMeasurements()
 		path.RoundTrip = max(path.RoundTrip, roundTrip)
 		path.HasDatagrams = path.HasDatagrams && l.path.destination.Load() != nil

@@ -15,7 +15,7 @@ import (
 type versionLog struct{ lineCount atomic.Int32 }
 
 func (log *versionLog) Write(line []byte) (int, error) {
-	if text := string(line); strings.Contains(text, "laketon-link/2/") && strings.Contains(text, "laketon-link/3/") {
+	if text := string(line); strings.Contains(text, "laketon-link/3/") && strings.Contains(text, "laketon-link/4/") {
 		log.lineCount.Add(1)
 	}
 	return len(line), nil
@@ -32,7 +32,7 @@ func TestRefuseAndLogEarlierProtocolVersion(t *testing.T) {
 	for _, config := range configs[1:] {
 		config.Peers = nil
 		earlier := startNode(t, config)
-		earlier.identity.Load().tlsConfig.NextProtos = []string{fmt.Sprintf("laketon-link/2/%x", config.NetworkID)}
+		earlier.identity.Load().tlsConfig.NextProtos = []string{fmt.Sprintf("laketon-link/3/%x", config.NetworkID)}
 		earlier.SetPeers(configs[0].Peers[:1])
 		waitUntil(t, func() bool { return isDialDelayed(earlier.Mesh, 0) })
 	}

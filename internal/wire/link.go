@@ -1,8 +1,10 @@
 package wire
 
 import (
-	"cmp"
+	"slices"
 	"time"
+
+	"laketon.example/laketon/internal/protocol"
 )
 
 // MaxDatagramSize is the largest encoded message that is sent as a datagram.
@@ -21,12 +23,23 @@ type Path struct {
 type LinkSet struct {
 	// ProcessIDs has a nonzero entry for each linked process, oldest first.
 	ProcessIDs [2]uint64
-	// IsKeyShared is set if two processes are linked under the same identity key.
-	IsKeyShared bool
+	// IdentityKeys holds the key of each of those links.
+	IdentityKeys [2]protocol.PublicKey
+	// UnreachableID is the entry of the latest process whose link was closed, within seconds, because its host had stopped responding.
+	UnreachableID uint64
+	// OwnID is this process's entry in the peer's ProcessIDs.
+	OwnID uint64
 }
 
-// GetNewestID returns the entry of the process that linked last, or 0.
-func (links LinkSet) GetNewestID() uint64 { return cmp.Or(links.ProcessIDs[1], links.ProcessIDs[0]) }
+// IsKeyShared reports whether two processes are linked under the same identity key.
+func (links *LinkSet) IsKeyShared() bool {
+	return links.ProcessIDs[1] != 0 && links.IdentityKeys[0] == links.IdentityKeys[1]
+}
+
+// ContainsProcess reports whether the process with instanceID is linked.
+func (links *LinkSet) ContainsProcess(instanceID uint64) bool {
+	return instanceID != 0 && slices.Contains(links.ProcessIDs[:], instanceID)
+}
 
 // Delivery selects how a message travels.
 type Delivery uint8

@@ -55,12 +55,15 @@ func (m *SetReadiness) Transcode(c *codec.Codec) {
 type ReadinessRequest struct {
 	SetNumber uint32
 	Seed      protocol.Hash
+	// NeedsMarker is set while the other ready members of the next set are too few to be the witnesses of a node without a restart marker.
+	NeedsMarker bool
 }
 
 // Transcode implements [codec.Value].
 func (m *ReadinessRequest) Transcode(c *codec.Codec) {
 	c.Uint32(&m.SetNumber)
 	m.Seed.Transcode(c)
+	c.Bool(&m.NeedsMarker)
 }
 
 // ApplicantRequest is a [ReadinessRequest] that also identifies the record which the change admits.

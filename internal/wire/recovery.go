@@ -49,31 +49,48 @@ func (m *ProbeReply) Transcode(c *codec.Codec) {
 	m.Signature.Transcode(c)
 }
 
-// RecoveryRequest asks how far the receiver has come, after a start or a pause.
+// Claimant describes the process that presents a log nonce.
+type Claimant struct {
+	// InstanceID is its entry in the receiver's [LinkSet].
+	InstanceID uint64
+	// HasRemoteSigner is set if the log is a remote signer's, whose process can end while the claimant's links stay open.
+	HasRemoteSigner bool
+	// LacksKeys is set if it cannot sign in its current member set, as on the new machine of a rotation.
+	LacksKeys bool
+}
+
+// Transcode implements [codec.Value].
+func (m *Claimant) Transcode(c *codec.Codec) {
+	c.Uint64(&m.InstanceID)
+	c.Bool(&m.HasRemoteSigner)
+	c.Bool(&m.LacksKeys)
+}
+
+// RecoveryRequest asks how far the receiver has come, after a start, a pause or a silence.
 type RecoveryRequest struct {
 	Probe
+	Claimant Claimant
 	// LogNonce identifies the requester's vote log. It is 0 if the requester cannot sign, and then changes no record.
 	LogNonce uint64
-	// HasRemoteSigner is set if the log is a remote signer's, whose process can end while the requester's links stay open.
-	HasRemoteSigner bool
-	// ConfirmedIDLimit is the NextMemberID of the latest member set in which the log was confirmed, or 0.
-	ConfirmedIDLimit protocol.MemberID
+	// IsFencing makes the receiver a witness, whose record then confirms no other log. Otherwise the request is a query.
+	IsFencing bool
 }
 
 // Transcode implements [codec.Value].
 func (m *RecoveryRequest) Transcode(c *codec.Codec) {
 	m.Probe.Transcode(c)
-	m.ConfirmedIDLimit.Transcode(c)
+	m.Claimant.Transcode(c)
 	c.Uint64(&m.LogNonce)
-	c.Bool(&m.HasRemoteSigner)
+	c.Bool(&m.IsFencing)
 }
 
 // RecoveryReply answers a request. The message's Progress holds the replier's round.
 type RecoveryReply struct {
 	Nonce         uint64
 	IsPastHorizon bool
-	// IsMatch is set if the replier's durable record of the requester equals the request's LogNonce.
-	IsMatch bool
+	// IsFencing is that of the request, and Record the replier's durable record of the requester after it.
+	IsFencing bool
+	Record    uint64
 	// LatestStatement is the latest vote or proposal that the replier received from the requester.
 	LatestStatement *protocol.SignedStatement
 }
@@ -82,61 +99,60 @@ type RecoveryReply struct {
 func (m *RecoveryReply) Transcode(c *codec.Codec) {
 	c.Uint64(&m.Nonce)
 	c.Bool(&m.IsPastHorizon)
-	c.Bool(&m.IsMatch)
+	c.Bool(&m.IsFencing)
+	c.Uint64(&m.Record)
 	codec.Optional(c, &m.LatestStatement)
 }
 
-// ReportRequest asks for a [protocol.RoundReport] on behalf of a remote signer whose vote log is unconfirmed.
-type ReportRequest struct {
-	Nonce, LogNonce uint64
-	// ConfirmedIDLimit is as in [RecoveryRequest].
-	ConfirmedIDLimit protocol.MemberID
-}
+// ReportRequest is a [RecoveryRequest] on behalf of a remote signer whose vote log is unconfirmed. It asks for a [protocol.RoundReport].
+type ReportRequest RecoveryRequest
 
 // Transcode implements [codec.Value].
-func (m *ReportRequest) Transcode(c *codec.Codec) {
-	m.ConfirmedIDLimit.Transcode(c)
-	c.Uint64(&m.Nonce)
-	c.Uint64(&m.LogNonce)
-}
+func (m *ReportRequest) Transcode(c *codec.Codec) { (*RecoveryRequest)(m).Transcode(c) }
 
 // NonceAnnouncement asks the receiver to record the nonce of a vote log that is confirmed for the member set MemberSetHash.
 type NonceAnnouncement struct {
 	MemberSetHash protocol.Hash
+	Claimant      Claimant
 	LogNonce      uint64
 	// Token is from the receiver's latest NonceStatus, or 0. Only an announcement with it replaces a record.
 	Token uint64
-	// HasRemoteSigner is as in a RecoveryRequest.
-	HasRemoteSigner bool
+	// Signature is that of a [protocol.RecordReplacement]. It is present only with a token.
+	Signature protocol.Signature
 }
 
 // Transcode implements [codec.Value].
 func (m *NonceAnnouncement) Transcode(c *codec.Codec) {
 	m.MemberSetHash.Transcode(c)
+	m.Claimant.Transcode(c)
 	c.Uint64(&m.LogNonce)
-	c.Uint64(&m.Token)
-	c.Bool(&m.HasRemoteSigner)
+	if c.Uint64(&m.Token); m.Token != 0 {
+		m.Signature.Transcode(c)
+	}
 }
 
 // NonceStatus responds to an announcement, or to a request that gets no reply.
 type NonceStatus struct {
 	LogNonce uint64
-	// Token, unless 0, lets the next announcement replace the record.
-	Token uint64
-	// IsMatch is set if LogNonce is recorded, and IsRefused if another linked process of the member has the recorded nonce.
-	IsMatch, IsRefused bool
+	// Token, unless 0, lets the next announcement replace Record.
+	Token, Record uint64
+	// IsRefused is set, and Record unknown, if another process of the member is linked and may be signing.
+	IsRefused bool
+	// IsOwnerSilent is set with IsRefused if that process has not responded since, as after a power loss or during a pause.
+	IsOwnerSilent bool
 }
 
 // Transcode implements [codec.Value].
 func (m *NonceStatus) Transcode(c *codec.Codec) {
 	c.Uint64(&m.LogNonce)
 	c.Uint64(&m.Token)
-	c.Bool(&m.IsMatch)
+	c.Uint64(&m.Record)
 	c.Bool(&m.IsRefused)
+	c.Bool(&m.IsOwnerSilent)
 }
 
-// NonceRelease says that the process with LogNonce has halted, so that its links block no other process.
-type NonceRelease struct{ LogNonce uint64 }
+// NonceRelease says that the process with InstanceID has halted, so that its links block no other process.
+type NonceRelease struct{ InstanceID uint64 }
 
 // Transcode implements [codec.Value].
-func (m *NonceRelease) Transcode(c *codec.Codec) { c.Uint64(&m.LogNonce) }
+func (m *NonceRelease) Transcode(c *codec.Codec) { c.Uint64(&m.InstanceID) }

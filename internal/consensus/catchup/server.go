@@ -14,6 +14,8 @@ const (
 	// after a burst of at least minRequestBurst from each. Replies are what makes a flood expensive.
 	requestRate     = 512
 	minRequestBurst = 8
+	// maxRequestCost admits, at any period, the queries by which a peer keeps contact between two rounds.
+	maxRequestCost = 2 * time.Second
 	// servedCertificateRate is how many certificates one peer may request in a period.
 	servedCertificateRate = 64
 	// maxSyncCertificateCount bounds each of the two ranges in a response.
@@ -39,8 +41,9 @@ func NewServer(member *local.Member) *Server { return &Server{member: member} }
 // AdmitRequest reports whether a request of sender is within its share.
 func (s *Server) AdmitRequest(sender *local.Peer) bool {
 	m, used := s.member, s.usages.GetState(sender)
-	cost := m.ScalePeriod(float64(len(m.Members)) / requestRate)
-	if used.requests.GetBacklog(m.Now.Monotonic) >= max(m.ScalePeriod(1), minRequestBurst*cost) || m.IsOffender(sender) {
+	cost := min(maxRequestCost, m.ScalePeriod(float64(len(m.Members))/requestRate))
+	burstCost := min(m.ScalePeriod(1), maxRequestCost*requestRate/time.Duration(len(m.Members)))
+	if used.requests.GetBacklog(m.Now.Monotonic) >= max(burstCost, minRequestBurst*cost) || m.IsOffender(sender) {
 		return false
 	}
 	used.requests.ChargeCost(m.Now.Monotonic, cost)

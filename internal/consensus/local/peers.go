@@ -127,6 +127,9 @@ func (table *Peers) RefreshSummary() {
 	table.quorumRoundTrip, table.maxRoundTrip = roundTrips[quorumSize-1], roundTrips[len(roundTrips)-1]
 }
 
+// GetQuorumRoundTrip returns the round trip to the most distant of the nearest quorum.
+func (table *Peers) GetQuorumRoundTrip() time.Duration { return table.quorumRoundTrip }
+
 // IsOffender reports whether peer has lately sent an invalid signature. Nothing that it sends is verified.
 func (m *Member) IsOffender(peer *Peer) bool {
 	return m.offenders.ContainsMember(m.Now.Monotonic, peer.ID)

@@ -75,11 +75,9 @@ func (r *Recovery) SetSignerState(state restart.LogState) {
 }
 
 func (r *Recovery) restartForLease(suspension local.Reason) {
-	wasCurrent, pending := r.IsCurrent(), r.pending
+	wasCurrent := r.IsCurrent()
 	r.Suspension, r.isLogContradicted, r.loggedVotes, r.loggedSeals = suspension, false, nil, nil
-	if r.StartRecovery(); wasCurrent {
-		r.wasCurrent, r.pending = true, pending
-	}
+	r.restartRecovery(wasCurrent)
 }
 
 // followLease reports whether the state of a remote signer keeps the member from taking a horizon of its own.

@@ -11,8 +11,8 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// probeCheckRate bounds the answers from one relay that are verified.
-var probeCheckRate = admission.Rate{PerSecond: 2, Burst: 16}
+// signatureCheckRate bounds the probe answers and announcements from one peer that are verified.
+var signatureCheckRate = admission.Rate{PerSecond: 2, Burst: 16}
 
 // peerRecord holds what helps a peer to recover.
 type peerRecord struct {
@@ -46,16 +46,16 @@ func (r *Recovery) HandleRequest(sender *local.Peer, request *wire.RecoveryReque
 	switch {
 	case !isAdmitted:
 	case request.LogNonce < signer.MinLogNonce:
-		r.sendReply(sender, request, false)
+		r.sendReply(sender, request, signer.RecordUnknown)
 	default:
-		r.queueRequest(sender, request.LogNonce, request.ConfirmedIDLimit, request.HasRemoteSigner, request)
+		r.queueRequest(sender, request, request)
 	}
 }
 
-func (r *Recovery) sendReply(sender *local.Peer, request *wire.RecoveryRequest, isMatch bool) {
+func (r *Recovery) sendReply(sender *local.Peer, request *wire.RecoveryRequest, nonceRecord uint64) {
 	m, record := r.member, r.peers.GetState(sender)
 	// The other process under this key may have voted in later rounds than this one has reached.
-	message := &wire.RecoveryReply{Nonce: request.Nonce, IsMatch: isMatch, IsPastHorizon: r.IsPast && m.HaltReason != local.ReasonSecondProcess}
+	message := &wire.RecoveryReply{Nonce: request.Nonce, IsFencing: request.IsFencing, Record: nonceRecord, IsPastHorizon: r.IsPast && m.HaltReason != local.ReasonSecondProcess}
 	if vote := record.vote; vote != nil && vote.Statement.MemberSetHash == m.Verifier.MemberSetHash && sender.IsMember() {
 		message.LatestStatement = vote.BuildSigned(m.Verifier, sender.Index)
 	}
@@ -108,7 +108,7 @@ func (r *Recovery) HandleProbeReply(sender *local.Peer, message *wire.ProbeReply
 		}
 	case answer.Nonce != r.Probe.Nonce || answer.ProcessID == r.Probe.ProcessID || m.HaltReason != "" || m.IsOffender(sender) || hasPrecedence:
 	case isRemote && m.Now.Monotonic < r.nextRelayAt:
-	case !r.probeChecks.AdmitCost(m.Now.Monotonic, sender.ID, 1):
+	case !r.signatureChecks.AdmitCost(m.Now.Monotonic, sender.ID, 1):
 	case !slices.ContainsFunc(m.KeyedSets, func(verifier *protocol.Verifier) bool { return restart.VerifyProbeReply(verifier, m.Self.ID, message) }):
 		// The other process may hold another generation of the keys, and an honest relay does not verify its answer.
 	case isRemote:

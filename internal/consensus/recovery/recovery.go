@@ -29,6 +29,7 @@ const (
 type VoteLog interface {
 	restart.VoteLog
 	GetLogNonce() uint64
+	AcceptsRecord(record uint64) bool
 	Contains(position signer.Position, statement protocol.Statement) bool
 }
 
@@ -40,7 +41,7 @@ type progress struct {
 	askCount   int
 	fence      *restart.Fence
 	fallback   restart.Fallback
-	// refusers holds the members that are linked to another process with the recorded log nonce.
+	// refusers holds the members that are linked to another process of this member, and whether that process responds.
 	refusers map[*local.Peer]bool
 	// verifying holds the peers whose reply waits for a signature check.
 	verifying map[*local.Peer]bool
@@ -58,8 +59,10 @@ type progress struct {
 	reports   reportCollection
 	// takenOverAt is the round in which the member adopted inherited.
 	takenOverAt signer.Position
-	// wasCurrent is set if only the signer's absence began this recovery, so that the member has missed no certificate.
+	// wasCurrent is set if only the signer's absence or a loss of contact began this recovery, so that the member has forgotten no certificate.
 	wasCurrent bool
+	// isFencing is set once fencing requests have been sent.
+	isFencing bool
 }
 
 // Recovery decides what a member may sign.
@@ -81,19 +84,28 @@ type Recovery struct {
 	hasLease   bool
 	// nextRelayAt limits the probe replies that go to a remote signer.
 	nextRelayAt time.Duration
-	probeChecks *admission.Quota
+	// signatureChecks limits the probe answers and announcements that are verified.
+	signatureChecks *admission.Quota
 	// These two describe a remote signer during its lease.
 	signerStartUnixMillis int64
 	signerState           restart.LogState
 	registrar             *restart.Registrar
 	announcements         announcements
+	// instanceID identifies this process's links to its peers.
+	instanceID uint64
+	contact    contact
+	// firstRefusedAt is the time of the first refusal since the member was last past its horizon, or 0.
+	firstRefusedAt time.Duration
+	// isIsolated is set while a quorum of other members has no link, and hasLostContact until a quorum replies after that or after a silence.
+	isIsolated, hasLostContact bool
 }
 
 // New returns the recovery of member, which StartRecovery begins.
 func New(member *local.Member, log VoteLog) *Recovery {
 	return &Recovery{
 		member: member, log: log, Probe: wire.Probe{ProcessID: member.Random.Uint64()},
-		probeChecks: admission.NewQuota(probeCheckRate, admission.Rate{}), registrar: restart.NewRegistrar(member.Random),
+		signatureChecks: admission.NewQuota(signatureCheckRate, admission.Rate{}),
+		registrar:       restart.NewRegistrar(member.Random), isIsolated: true,
 	}
 }
 
@@ -107,7 +119,22 @@ func (r *Recovery) StartRecovery() {
 		startedAt: m.Now.Monotonic, nextAskAt: m.Now.Monotonic + r.getAskInterval(),
 		fence: restart.NewFence(m.State, r.log, m.Self.ID), refusers: make(map[*local.Peer]bool), verifying: make(map[*local.Peer]bool),
 	}
+	r.confirmContact(m.Now.Monotonic)
 	r.askPeers(len(m.Members))
+}
+
+// HandlePause starts a recovery. A remote signer may have kept running without contact, so the node needs another grant.
+func (r *Recovery) HandlePause() {
+	r.StartRecovery()
+	r.member.Actions.IsGrantOutdated = r.hasLease
+}
+
+// restartRecovery is StartRecovery for a process that has run without a gap. wasCurrent is the result of IsCurrent before the cause.
+func (r *Recovery) restartRecovery(wasCurrent bool) {
+	pending := r.pending
+	if r.StartRecovery(); wasCurrent {
+		r.wasCurrent, r.pending = true, pending
+	}
 }
 
 // RestoreStatement supplies a logged statement, oldest first. Seals are sent again, and votes if the cluster cannot advance without them.
@@ -164,7 +191,14 @@ func (r *Recovery) MustAbstain() bool {
 }
 
 func (r *Recovery) buildRequest() *wire.RecoveryRequest {
-	return &wire.RecoveryRequest{Probe: r.Probe, LogNonce: r.getLogNonce(), HasRemoteSigner: r.hasLease, ConfirmedIDLimit: r.getConfirmedIDLimit()}
+	// An accepted risk needs no witnesses, but the member's former machine must be fenced nonetheless.
+	isFencing := r.needsWitnesses() || r.log.IsRiskAccepted() && !r.IsPast
+	return &wire.RecoveryRequest{Probe: r.Probe, Claimant: r.buildClaimant(), LogNonce: r.getLogNonce(), IsFencing: isFencing}
+}
+
+// needsWitnesses is false for a node with a remote signer, which counts only round reports as witnesses.
+func (r *Recovery) needsWitnesses() bool {
+	return !r.hasLease && r.getLogNonce() != 0 && !r.fence.HasHorizon() && r.fence.NeedsFencing()
 }
 
 // GetLogState returns what this process, or its remote signer, has learned about the vote log.
@@ -200,11 +234,12 @@ func (r *Recovery) HandleNewLink(peer *local.Peer) {
 // HandleReply counts the reply of a member at claimed, once the statement that it shows has been held against the vote log.
 func (r *Recovery) HandleReply(sender *local.Peer, claimed wire.Progress, message *wire.RecoveryReply) {
 	m := r.member
-	// A mismatch ends the record, whichever process of this member has asked.
-	if message.Nonce == r.Probe.Nonce || !message.IsMatch {
-		r.announcements.peers.GetState(sender).isRecorded = message.IsMatch
+	// Any process of this member may have asked, and changed the record.
+	r.announcements.peers.GetState(sender).record = message.Record
+	if message.Nonce != r.Probe.Nonce || claimed.SetNumber != m.Verifier.MemberSet.Number {
+		return
 	}
-	if r.IsPast || message.Nonce != r.Probe.Nonce || claimed.SetNumber != m.Verifier.MemberSet.Number || r.verifying[sender] {
+	if r.noteReply(sender); r.IsPast || r.verifying[sender] {
 		return
 	}
 	if statement := message.LatestStatement; statement != nil && !r.isLogContradicted && r.isUnlogged(m.Verifier, statement) {
@@ -221,14 +256,17 @@ func (r *Recovery) HandleReply(sender *local.Peer, claimed wire.Progress, messag
 		return
 	}
 	delete(r.refusers, sender)
-	r.fence.AddReply(sender.ID, restart.Reply{Round: claimed.Round, IsPastHorizon: message.IsPastHorizon, IsMatch: message.IsMatch})
+	r.fence.AddReply(sender.ID, restart.Reply{
+		Round: claimed.Round, IsPastHorizon: message.IsPastHorizon,
+		IsMatch: r.log.AcceptsRecord(message.Record), IsWitness: message.IsFencing || r.hasLease,
+	})
 }
 
 // hasFinalReply reports whether peer need not be asked again. A round that this member has not reached
 // may be lost, with its certificate, in a power loss. Until a quorum has replied at all, any reply will do.
 func (r *Recovery) hasFinalReply(peer *local.Peer) bool {
 	reply, hasReplied := r.fence.FindReply(peer.ID)
-	return (reply.IsPastHorizon || hasReplied && !r.HasQuorum) && reply.Round <= r.member.Round
+	return (reply.IsPastHorizon || hasReplied && !r.HasQuorum) && reply.Round <= r.member.Round && (reply.IsWitness || !r.needsWitnesses())
 }
 
 // CheckStatement holds a verified statement against the vote log.
@@ -259,9 +297,8 @@ func (r *Recovery) IsAwaitingWitnesses() bool {
 	}
 	m := r.member
 	if r.isLossAccepted() && m.Head.Certificate == nil {
-		replyCount, _ := r.fence.CountReplies()
 		// After a restore of every member, a single one may hold the history.
-		return replyCount+1 < m.Verifier.GetMemberCount()
+		return r.fence.CountReplies()+1 < m.Verifier.GetMemberCount()
 	}
 	return r.Suspension == "" && r.GetLogState() == restart.LogUnconfirmed && (r.hasLease || !r.fence.HasWitnesses())
 }
@@ -296,12 +333,14 @@ func (r *Recovery) confirmLog() {
 // AdvanceRecovery takes the horizon once the replies allow it, and ends the recovery above it.
 func (r *Recovery) AdvanceRecovery() {
 	m := r.member
+	r.maintainContact()
 	r.fence.UpdateConfirmation()
 	r.exchangeNonces()
 	if m.IsAwaitingSet {
 		return
 	}
 	if r.IsPast {
+		r.firstRefusedAt = 0
 		r.confirmLog()
 		return
 	}
@@ -312,14 +351,17 @@ func (r *Recovery) AdvanceRecovery() {
 		r.IsPast, r.maySkip, r.isLogContradicted, r.loggedVotes = true, false, false, nil
 		return
 	}
-	replyCount, _ := r.fence.CountReplies()
-	if !r.HasQuorum && replyCount+1 >= m.Verifier.QuorumSize {
+	if !r.HasQuorum && r.fence.CountReplies()+1 >= m.Verifier.QuorumSize {
 		if r.HasQuorum = true; !r.wasCurrent {
 			r.pending = signer.Position{SetNumber: m.Verifier.MemberSet.Number, Round: m.FindJustification().MissingRound}
 		}
 	}
 	if r.followLease() {
 		return
+	}
+	if !r.isFencing && r.needsWitnesses() {
+		r.isFencing, r.askCount, r.nextAskAt = true, 0, m.ScheduleAfter(r.getAskInterval())
+		r.askPeers(len(m.Members))
 	}
 	if r.HasQuorum && r.needsReports() {
 		r.requestReports()

@@ -17,6 +17,8 @@ const reportRenewalCount = 16
 type reportCollection struct {
 	nextRequestAt time.Duration
 	requestCount  int
+	// isFencing is set once queries have failed to confirm the signer's log.
+	isFencing bool
 	// isRelayed limits each peer to one signature check by the signer.
 	isRelayed map[*local.Peer]bool
 }
@@ -32,6 +34,15 @@ func (r *Recovery) needsReports() bool {
 
 func (r *Recovery) requestReports() {
 	m, reports := r.member, &r.reports
+	// The unsigned replies show whether queries can succeed, but faulty members can deny their matches in the reports.
+	haveQueriesFailed := len(reports.isRelayed) >= r.fence.GetWitnessThreshold() && m.Now.Monotonic >= reports.nextRequestAt
+	if !reports.isFencing && r.isSignerAwaitingWitnesses() && (haveQueriesFailed || r.fence.NeedsFencing()) {
+		*reports = reportCollection{isFencing: true}
+	}
+	if hasMarker := r.log.AcceptsRecord(r.log.GetLogNonce()); !reports.isFencing && !hasMarker {
+		r.repeatRequest()
+		return
+	}
 	if !m.HasReached(reports.nextRequestAt) {
 		return
 	}
@@ -44,20 +55,21 @@ func (r *Recovery) requestReports() {
 	}
 	reports.requestCount, reports.nextRequestAt = reports.requestCount+1, m.ScheduleAfter(r.getAskInterval())
 	isMissing := func(peer *local.Peer) bool { return peer.IsMember() && !reports.isRelayed[peer] }
-	m.SendStream(&wire.ReportRequest{Nonce: r.Probe.Nonce, LogNonce: r.getLogNonce(), ConfirmedIDLimit: r.getConfirmedIDLimit()}, m.SamplePeers(maxCount, isMissing)...)
+	m.SendStream(&wire.ReportRequest{Probe: r.Probe, Claimant: r.buildClaimant(), LogNonce: r.getLogNonce(), IsFencing: reports.isFencing}, m.SamplePeers(maxCount, isMissing)...)
 }
 
 // HandleReportRequest has the sender's log nonce recorded, and then this member's round signed.
 func (r *Recovery) HandleReportRequest(sender *local.Peer, request *wire.ReportRequest) {
 	if request.LogNonce >= signer.MinLogNonce {
-		r.queueRequest(sender, request.LogNonce, request.ConfirmedIDLimit, true, request)
+		r.queueRequest(sender, (*wire.RecoveryRequest)(request), request)
 	}
 }
 
-func (r *Recovery) requestReportSignature(requester protocol.MemberID, request *wire.ReportRequest, isMatch bool) {
+func (r *Recovery) requestReportSignature(requester protocol.MemberID, request *wire.ReportRequest, record uint64) {
 	if m := r.member; m.HasKeys && m.HaltReason == "" && r.Suspension == "" {
 		m.RequestUnlogged(signer.UnloggedRequest{RoundReport: &protocol.RoundReport{
-			MemberSetHash: m.Verifier.MemberSetHash, Member: m.Self.ID, Requester: requester, Nonce: request.Nonce, Round: m.Round, LogNonce: request.LogNonce, IsMatch: isMatch,
+			MemberSetHash: m.Verifier.MemberSetHash, Member: m.Self.ID, Requester: requester, Nonce: request.Nonce, Round: m.Round,
+			LogNonce: request.LogNonce, Record: record, IsFencing: request.IsFencing,
 		}})
 	}
 }
@@ -72,7 +84,7 @@ func (r *Recovery) SendReport(result signer.UnloggedResult) {
 // HandleReport relays a requested report to the remote signer, if this member has reached its round.
 func (r *Recovery) HandleReport(sender *local.Peer, report *protocol.RoundReport) {
 	m, isRelayed := r.member, r.reports.isRelayed
-	if isRelayed != nil && !isRelayed[sender] && r.needsReports() &&
+	if isRelayed != nil && !isRelayed[sender] && r.needsReports() && report.IsFencing == r.reports.isFencing &&
 		report.Nonce == r.Probe.Nonce && report.MemberSetHash == m.Verifier.MemberSetHash && report.Round <= m.Round {
 		isRelayed[sender], m.Actions.RoundReports = true, append(m.Actions.RoundReports, report)
 	}

@@ -111,8 +111,13 @@ func swapCertifiedHeaders(_ *Liar, p packet, chain *wire.Chain) ([]packet, bool)
 func dropRecoveryReply(*Liar, packet, *wire.RecoveryReply) ([]packet, bool) { return nil, true }
 
 // understateRecoveryReply invites a horizon below the rounds that the requester signed in.
-func understateRecoveryReply(_ *Liar, p packet, reply *wire.RecoveryReply) ([]packet, bool) {
-	p = p.replaceBody(&wire.RecoveryReply{Nonce: reply.Nonce, IsPastHorizon: true, IsMatch: true})
+// It claims to be a witness, and to have the requester's log nonce recorded.
+func understateRecoveryReply(l *Liar, p packet, reply *wire.RecoveryReply) ([]packet, bool) {
+	forged := &wire.RecoveryReply{Nonce: reply.Nonce, IsPastHorizon: true, IsFencing: true}
+	for _, requester := range p.to {
+		forged.Record = l.logNonces[requester]
+	}
+	p = p.replaceBody(forged)
 	p.message.Progress.Round, p.message.Progress.Batch = 1, 0
 	return []packet{p}, true
 }
@@ -121,5 +126,5 @@ func understateRecoveryReply(_ *Liar, p packet, reply *wire.RecoveryReply) ([]pa
 func forgeRecoveryReply(l *Liar, p packet, reply *wire.RecoveryReply) ([]packet, bool) {
 	round := l.view.progress.Round
 	forged := l.view.forgeCertificate(l.view.buildStatement(protocol.TypePrepare, round, l.drawVariant(round, 0)), true)
-	return []packet{p.replaceBody(&wire.RecoveryReply{Nonce: reply.Nonce, IsPastHorizon: true, LatestStatement: &forged})}, true
+	return []packet{p.replaceBody(&wire.RecoveryReply{Nonce: reply.Nonce, IsPastHorizon: true, IsFencing: reply.IsFencing, LatestStatement: &forged})}, true
 }

@@ -102,6 +102,9 @@ func (p packet) replaceReceivers(to ...protocol.MemberID) packet {
 
 // Liar is one Byzantine member. It is not safe for concurrent use.
 type Liar struct {
+	// logNonces holds that of each member's latest recovery request.
+	logNonces map[protocol.MemberID]uint64
+
 	config Config
 	now    consensus.Instant
 	// random makes the choices that the coalition need not share.
@@ -133,6 +136,7 @@ func New(config Config) (*Liar, error) {
 	}
 	config.FloodRate = cmp.Or(config.FloodRate, DefaultFloodRate)
 	l := &Liar{
+		logNonces:        make(map[protocol.MemberID]uint64),
 		config:           config,
 		random:           rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		proofPollNumbers: make(map[protocol.MemberID]uint64),
@@ -203,6 +207,9 @@ func (l *Liar) HandleOutgoing(now consensus.Instant, send consensus.Send) {
 func (l *Liar) HandleIncoming(now consensus.Instant, from protocol.MemberID, message *wire.Message) {
 	l.now = now
 	l.view.noteMessage(now, from, message)
+	if request, isRequest := message.Body.(*wire.RecoveryRequest); isRequest {
+		l.logNonces[from] = request.LogNonce
+	}
 	if l.interceptIncoming(from, message) {
 		return
 	}

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"laketon.example/laketon/internal/consensus"
 )
 
 // The target gets only q-1 replies, so a rule that needs q after a pause or a restart stalls the cluster (journal/bug-stale-machine.md).
@@ -30,10 +28,6 @@ func TestBareQuorumResumesAfterPauseAndRestart(t *testing.T) {
 		moveBack := target.moveToNewMachine()
 		s.runFor(3 * time.Second)
 		moveBack()
-		// The target cannot know that the other machine got too few replies to sign.
-		s.runFor(5 * time.Second)
-		require.Equal(t, consensus.ReasonVoteLogUnconfirmed, target.processes[0].status.Reason)
-		target.acceptRisk()
 		requireProgress("abandoned move")
 		requireNoViolation(t, s)
 	}

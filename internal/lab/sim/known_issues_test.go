@@ -2,9 +2,11 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/protocol"
@@ -45,4 +47,91 @@ func TestKnownIssueFaultyCoordinatorsDeferMemberChange(t *testing.T) {
 	}
 	require.True(t, isNamed(1), "control: one faulty coordinator")
 	knownissue.RequireReproduced(t, !isNamed(uint64(protocol.ComputeFaultLimit(memberCount))))
+}
+
+// isStalledUntilRecover reports whether target keeps a bare quorum waiting. It requires the true reason, and that recover ends the wait.
+func isStalledUntilRecover(t *testing.T, target *member) bool {
+	s := target.simulation
+	expectedCount := s.oracle.getCommittedCount() + progressBatchCount
+	if s.runUntil(30*time.Second, func() bool { return s.oracle.getCommittedCount() >= expectedCount }) {
+		return false
+	}
+	require.Equal(t, consensus.ReasonVoteLogUnconfirmed, target.processes[0].status.Reason)
+	target.acceptRisk()
+	requireResumption(t, target)
+	return true
+}
+
+func TestKnownIssueMemberAbsentAtReplacementStallsBareQuorum(t *testing.T) {
+	isStalled := func(isAbsent bool) bool {
+		s := startChangingCluster(t, 1, 0)
+		target := s.members[1]
+		if isAbsent {
+			target.killProcesses(false)
+		}
+		s.members[2].submitRequests(s.approveLastingReplacement(0))
+		waitUntilChanged(t, s, 3)
+		s.runFor(4 * time.Second)
+		for _, m := range append(s.members[2:5:5], target) {
+			m.killProcesses(false)
+		}
+		target.ensureProcess()
+		return isStalledUntilRecover(t, target)
+	}
+	require.False(t, isStalled(false), "control: it runs at the handover")
+	knownissue.RequireReproduced(t, isStalled(true))
+}
+
+// isBareQuorumStalled restarts member 0 of four after inject, while member 3 is down.
+func isBareQuorumStalled(t *testing.T, inject func(s *Simulation)) bool {
+	s := startHealthyCluster(t, 1, 4)
+	inject(s)
+	s.members[3].killProcesses(false)
+	s.members[0].killProcesses(false)
+	for _, m := range s.members[:3] {
+		m.ensureProcess()
+	}
+	return isStalledUntilRecover(t, s.members[0])
+}
+
+func TestKnownIssueMissingMatchStallsBareQuorum(t *testing.T) {
+	require.False(t, isBareQuorumStalled(t, func(*Simulation) {}), "control: a plain restart")
+	knownissue.RequireReproduced(t, isBareQuorumStalled(t, func(s *Simulation) {
+		moveBack := s.members[0].moveToNewMachine()
+		s.runFor(200 * time.Millisecond)
+		moveBack()
+	}))
+	s := startHealthyCluster(t, 1, 4)
+	s.members[3].killProcesses(false)
+	s.members[0].killProcesses(false)
+	s.members[1].loseNonceRecords()
+	s.members[1].ensureProcess()
+	s.runFor(time.Second)
+	s.members[0].ensureProcess()
+	knownissue.RequireReproduced(t, isStalledUntilRecover(t, s.members[0]))
+}
+
+func TestKnownIssueRebootedMemberStallsBareQuorum(t *testing.T) {
+	knownissue.RequireReproduced(t, isBareQuorumStalled(t, func(s *Simulation) { s.members[0].killProcesses(true) }))
+}
+
+func TestKnownIssueDeadLinkDelaysRebootedMember(t *testing.T) {
+	s := startHealthyCluster(t, 1, 4)
+	target := s.members[0]
+	deadID := target.processes[0].processID
+	target.killProcesses(true)
+	target.ensureProcess()
+	for _, peer := range s.members[1:] {
+		p := peer.processes[0]
+		p.refreshLink(target)
+		// The transport keeps the dead link, and does not count its process.
+		p.inbox = nil
+		links := wire.LinkSet{ProcessIDs: [2]uint64{deadID, target.processes[0].processID}, OwnID: p.processID}
+		p.postEvent(func(now consensus.Instant) { p.engine.HandleLinkPath(now, target.id, wire.Path{Links: links}) })
+	}
+	s.runFor(12 * time.Second)
+	knownissue.RequireReproduced(t, target.processes[0].status.State != consensus.StateVoting)
+	require.Equal(t, consensus.ReasonPreviousLinkOpen, target.processes[0].status.Reason)
+	s.runFor(4 * time.Second)
+	require.Equal(t, consensus.ReasonSecondProcess, target.processes[0].status.Reason, "a link that outlasts its timeout is that of a paused process")
 }

@@ -71,7 +71,7 @@ func (m *member) openSigner(storage *disk) *signer.Signer {
 	options := m.getSignerOptions()
 	options.FindKeys, options.Marker, options.NonceFile = m.findKeys, &storage.marker, storage.nonces
 	m.openCount++
-	options.FreshLogNonce, options.IsJoiner = signer.MinLogNonce+m.openCount, int(m.id) >= m.simulation.scenario.MemberCount
+	options.FreshLogNonce = m.openCount << 32
 	opened, err := signer.Open(m.simulation.verifier.NetworkID, m.keys, [2]signer.File{storage.logs[0], storage.logs[1]}, options)
 	requireSuccess(err)
 	return opened
@@ -131,7 +131,7 @@ func (p *process) isNonceRecorded() bool {
 			return false
 		}
 		record := peer.processes[0].signer.GetNonceRecords().GetRecord(p.id)
-		return record != signer.RecordEmpty && record != p.signer.GetLogNonce()
+		return record != signer.RecordEmpty && !p.signer.AcceptsRecord(record)
 	})
 }
 

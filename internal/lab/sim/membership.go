@@ -272,7 +272,7 @@ func (service *membershipService) queryApplicant(query membership.ReadinessQuery
 	for _, applicant := range service.simulation.listMembers(func(m *member) bool { return m.record.Name == query.Address }) {
 		for _, p := range applicant.processes {
 			p.membership.postCall(func() {
-				if response := p.membership.manager.AnswerReadinessRequest(query.Request); response != nil {
+				if response := p.membership.manager.AnswerReadinessRequest(query.Request); response != nil && (!query.Request.NeedsMarker || p.signer.MatchesMarker()) {
 					service.postCall(func() { service.manager.HandleReadinessResponse(response) })
 				}
 			})

@@ -198,3 +198,21 @@ func TestCoordinatorCannotKeepRequestOutOfItsEpoch(t *testing.T) {
 		})
 	}
 }
+
+// Three of ten members are down, and a running one leaves. The joiner has rebooted, and would need a seventh witness.
+func TestChangeWaitsUntilJoinerWithoutMarkerHasWitnesses(t *testing.T) {
+	s := startChangingCluster(t, 1, 0)
+	for _, m := range s.members[7:] {
+		m.killProcesses(true)
+	}
+	s.members[10].ensureProcess()
+	s.members[1].submitRequests(s.approveLastingReplacement(0))
+	batchCount := s.oracle.getCommittedCount()
+	s.runFor(64 * s.getPeriod())
+	requireNoViolation(t, s)
+	require.Zero(t, s.oracle.getCurrentVerifier().MemberSet.Number)
+	require.Greater(t, s.oracle.getCommittedCount(), batchCount+48)
+	s.members[7].ensureProcess()
+	waitUntilChanged(t, s, 3)
+	requireResumption(t, s.members[10])
+}

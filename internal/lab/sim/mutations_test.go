@@ -121,7 +121,7 @@ var mutations = []mutation{
 
 	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{fencePath, "\thorizon.Round++\n", ""}),
 	newDirectedMutation("horizon_quorum", "TestLostLogSignsOnlyAboveEarlierRounds",
-		substitution{fencePath, "pastCount >= f.getWitnessThreshold()", "pastCount >= 1"}, disableCondition(fencePath, "len(f.replies)+1 < f.state.Verifier.QuorumSize")),
+		substitution{fencePath, "counts.pastWitnessCount >= f.GetWitnessThreshold()", "counts.pastWitnessCount >= 1"}, disableCondition(fencePath, "len(f.replies)+1 < f.state.Verifier.QuorumSize")),
 	newDirectedMutation("rollback_witnesses", "TestRestoredMemberWaitsForWitnessOfLostBatches", substitution{recoveryPath, " && !r.IsAwaitingWitnesses()", ""}),
 	newMutation("horizon_catch_up", "", "disk_replacement,selective_loss",
 		substitution{fencePath, "stored.lowestRound <= f.state.Round", "true"}, substitution{fencePath, " && stored.Round <= f.state.Round", ""}),
@@ -142,6 +142,6 @@ var mutations = []mutation{
 		substitution{"internal/signer/nonce_records.go", "if log.state.version == initialLogVersion {", "if true {"}),
 	newDirectedMutation("announcement_token", "TestStaleMachineWaitsForWitness", substitution{registrarPath, " && claim.Token != 0 && claim.Token == entry.token", ""}),
 	// The peers' refusal and the probe each stop a second process, so both checks are removed.
-	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", disableCondition(registrarPath, "entry.links.IsKeyShared"),
+	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", disableCondition(registrarPath, "entry.isSecondProcess(&claim)"),
 		substitution{"internal/consensus/recovery/peers.go", "m.HaltReason = local.ReasonSecondProcess", ""}),
 }

@@ -105,7 +105,7 @@ func (p *process) refreshLink(other *member) {
 	}
 	state := linkState{processCount: count}
 	for index, linked := range other.processes[:count] {
-		state.links.ProcessIDs[index], state.links.IsKeyShared = linked.processID, index > 0
+		state.links.ProcessIDs[index], state.links.OwnID = linked.processID, p.processID
 	}
 	if other == p.member {
 		return

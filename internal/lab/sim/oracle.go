@@ -340,7 +340,7 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 		o.tickets[ticketKey{p.id, body.Batch}] = ticketHistory{isAnnounced: true}
 		return
 	case *wire.RecoveryRequest:
-		p.replies.latest = recoveryKey{body.Nonce, message.Progress.SetNumber}
+		p.replies.latest = recoveryKey{body.Nonce, message.Progress.SetNumber, body.IsFencing}
 		return
 	case *wire.AuditRequest:
 		o.simulation.counts["audit"]++

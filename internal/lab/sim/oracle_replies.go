@@ -9,10 +9,11 @@ import (
 // fallbackPeriodCount is how long after its start a member waits for a quorum of voting members.
 const fallbackPeriodCount = 4
 
-// recoveryKey identifies one recovery of a process.
+// recoveryKey identifies the queries or the fencing requests of one recovery of a process.
 type recoveryKey struct {
 	nonce     uint64
 	setNumber uint32
+	isFencing bool
 }
 
 // replyHistory holds the recovery replies that a process has received.
@@ -29,7 +30,7 @@ func (p *process) recordReply(sender *member, claimed wire.Progress, reply *wire
 	if sender.isLiar && (isForged || p.admission.Offenders.ContainsMember(p.readClocks().Monotonic, sender.id)) {
 		return
 	}
-	h, key := &p.replies, recoveryKey{reply.Nonce, claimed.SetNumber}
+	h, key := &p.replies, recoveryKey{reply.Nonce, claimed.SetNumber, reply.IsFencing}
 	if h.lowestRounds == nil {
 		h.lowestRounds = make(map[recoveryKey]map[protocol.MemberID]uint64)
 	}

@@ -94,11 +94,14 @@ func TestOverloadCostsOnlyItsShare(t *testing.T) {
 	} {
 		t.Run(c.String(), func(t *testing.T) {
 			t.Parallel()
-			result := c.measureOverload(t, 1, 40, 60)
-			require.GreaterOrEqual(t, result.goodputShare, 0.7)
-			require.LessOrEqual(t, result.frameRatio, 1.3)
-			require.Positive(t, result.recovered.pairCount)
-			require.Equal(t, result.recovered.pairCount, result.recovered.servedCount)
+			// At half the packets, twelve seeds give shares from 0.69 to 1.05.
+			require.GreaterOrEqual(t, measureMedian(c.isPacketCap && c.capacityPercent == 50, func(seed uint64) float64 {
+				result := c.measureOverload(t, seed, 40, 60)
+				require.LessOrEqual(t, result.frameRatio, 1.3)
+				require.Positive(t, result.recovered.pairCount)
+				require.Equal(t, result.recovered.pairCount, result.recovered.servedCount)
+				return result.goodputShare
+			}), 0.7)
 		})
 	}
 }

@@ -78,10 +78,3 @@ func TestKnownIssueRoundsFailBeyondCapacity(t *testing.T) {
 	}
 	knownissue.RequireReproduced(t, hasFailedRound)
 }
-
-func TestKnownIssueBareQuorumResumesLateAfterPauses(t *testing.T) {
-	t.Parallel()
-	s := New(selection{hasMemberChanges: true}.generateScenario(6464))
-	_, err := s.Run()
-	knownissue.RequireReproduced(t, err != nil && s.violation.Property == PropertyProgress)
-}

@@ -41,7 +41,7 @@ const (
 )
 
 // errGrantOutdated makes the holder of the lease request another grant in the same session.
-var errGrantOutdated = errors.New("the signer's grant precedes the admission of this member")
+var errGrantOutdated = errors.New("the signer's grant is outdated")
 
 // Service makes a node with a remote signer follow its role. The holder of the lease has links and signs. A standby has no
 // links, and gets its certificates from the signer. A node that cannot reach the signer keeps its links until it learns of another holder.

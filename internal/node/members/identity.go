@@ -25,7 +25,7 @@ type Keys interface {
 	RequestReadiness(statement protocol.Readiness) (protocol.Signature, error)
 	RequestUploadSignature(transferHash protocol.Hash) (protocol.Signature, error)
 	// CheckApplicant is [config.CheckApplicant].
-	CheckApplicant(expected *protocol.KeyChecksums) error
+	CheckApplicant(expected *protocol.KeyChecksums, needsMarker bool) error
 }
 
 // localKeys is a generation from the node's own key file.

@@ -10,8 +10,8 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-func (keys localKeys) CheckApplicant(expected *protocol.KeyChecksums) error {
-	return config.CheckApplicant(keys.OnlineKeys, expected, keys.config.KeyFile, keys.config.GetVoteLogPaths())
+func (keys localKeys) CheckApplicant(expected *protocol.KeyChecksums, needsMarker bool) error {
+	return config.CheckApplicant(keys.OnlineKeys, expected, needsMarker, keys.config.KeyFile, keys.config.GetVoteLogPaths())
 }
 
 // answerReadinessQuery declines unless this node waits for its admission, and will be able to vote after it. The caller holds the mutex.
@@ -20,7 +20,7 @@ func (service *Service) answerReadinessQuery(request *wire.ReadinessRequest, exp
 		return nil
 	}
 	if keys := service.identity.FindKeys(*service.applicantKey); keys != nil {
-		if err := keys.CheckApplicant(expected); err != nil {
+		if err := keys.CheckApplicant(expected, request.NeedsMarker); err != nil {
 			service.readinessWarnings.Do(func() { service.logger.Warn("this node does not sign its readiness", "error", err) })
 			return nil
 		}

@@ -35,7 +35,7 @@ type Remote struct {
 	session    *remote.Session
 	probeNonce uint64
 	self       protocol.MemberID
-	// isGrantOutdated is set, and renewGrant called, once a signer whose grant describes no vote log has a member set that admits self.
+	// isGrantOutdated is set, and renewGrant called, at the engine's request, or once a signer whose grant describes no vote log has a member set that admits self.
 	isGrantOutdated bool
 	renewGrant      func()
 	// logState is the latest that the signer has reported. It belongs to the session's reader.
@@ -72,6 +72,10 @@ func (r *Remote) SupplyReceipt(receipt *protocol.Receipt) {
 }
 
 func (r *Remote) RequestSignatures(actions *consensus.Actions) {
+	if actions.IsGrantOutdated {
+		r.isGrantOutdated = true
+		defer r.renewGrant()
+	}
 	if len(actions.Certificates) > 0 || r.engine.Engine.GetProgress() != r.sentProgress {
 		fromRound := r.sentProgress.Round
 		for _, certificate := range actions.Certificates {
@@ -175,6 +179,8 @@ func (r *Remote) handleLogState(state restart.LogState, err error) {
 		r.handleResult(err, nil)
 	} else if state != r.logState {
 		r.logState = state
+		// A floor has advanced the log nonce.
+		r.session.BuildSummary(r.handleSummary)
 		r.handleResult(nil, func(engine *consensus.Engine, now consensus.Instant) { engine.SetSignerState(now, state) })
 	}
 }

@@ -115,7 +115,7 @@ func (g *Guard) AddNamedSet(set *protocol.MemberSet) error {
 func (g *Guard) openLog(member *protocol.Member) (err error) {
 	if member != nil && g.log == nil {
 		options := signer.Options{
-			OwnerKey: member.OwnerKey, IsJoiner: g.state.Trust.GetVerifier(0).MemberSet.FindMember(member.ID) == nil,
+			OwnerKey: member.OwnerKey,
 			FindKeys: func(memberSetHash protocol.Hash) signer.Keys {
 				return g.config.Keyring.findSetKeys(memberSetHash, g.self)
 			},
@@ -166,6 +166,7 @@ func (g *Guard) AddHandover(handover *protocol.Handover) error {
 
 // AddChain verifies and applies the certificates in chain that are new.
 func (g *Guard) AddChain(chain *wire.Chain) error {
+	defer g.noteNewRound(g.state.GetPosition())
 	defer g.followChanges()
 	for index := range chain.Certificates {
 		g.state.AttachHeader(chain.Certificates[index].Header)

@@ -16,10 +16,16 @@ import (
 // randomIDBitCount is the number of random bits below the time in a process id.
 const randomIDBitCount = 22
 
+// maxGrantSilence is the time without a new round after which another signer may have obtained witnesses, so that a grant needs new
+// round reports. It is shorter than the limit after which a node requests that grant, because the node learns of each round first.
+const maxGrantSilence = restart.SilenceLimit - time.Second
+
 // restartState keeps this process from contradicting an earlier or a second one. Package restart explains the rules.
 type restartState struct {
 	probe     wire.Probe
 	startedAt time.Duration
+	// roundEnteredAt is startedAt, or the later time at which a node's certificates last led to a new round.
+	roundEnteredAt time.Duration
 	// horizon is nil until a node has found one.
 	horizon *signer.Position
 	// receiptNonce is younger than every statement of an earlier process.
@@ -62,12 +68,22 @@ func (g *Guard) ReadClocks() {
 
 func (g *Guard) forgetHorizon() {
 	g.restart = restartState{probe: wire.Probe{Nonce: drawUint64(), ProcessID: g.restart.probe.ProcessID}, startedAt: g.now.Monotonic, receiptNonce: drawHash()}
+	g.restart.roundEnteredAt = g.now.Monotonic
 	g.resetFence()
 }
 
-// BeginLease returns the grant of a new holder.
+func (g *Guard) noteNewRound(previous signer.Position) {
+	if g.state.GetPosition() != previous {
+		g.ReadClocks()
+		g.restart.roundEnteredAt = g.now.Monotonic
+	}
+}
+
+// BeginLease returns the grant of a new holder, or of one that has been paused or has lost contact.
 func (g *Guard) BeginLease() (Grant, error) {
-	g.ReadClocks()
+	if g.ReadClocks(); g.now.Monotonic > g.restart.roundEnteredAt+maxGrantSilence {
+		g.forgetHorizon()
+	}
 	if err := g.openLogOnceAdmitted(); err != nil {
 		return Grant{}, err
 	}
@@ -112,7 +128,7 @@ func (g *Guard) SetHorizon(nonce uint64, horizon, floor signer.Position) error {
 		horizon = *held
 	}
 	if g.GetLogState() == restart.LogConfirmed {
-		if err := g.log.RecordHorizon(floor); err != nil {
+		if err := g.log.RaiseFloor(floor); err != nil {
 			return err
 		}
 	}

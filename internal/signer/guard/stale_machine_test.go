@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/signer"
 )
 
 // detectConflict has active sign a commit vote, and then reports whether stale, after resume, votes to skip that round.
@@ -72,4 +74,53 @@ func TestSecondSignerDoesNotHaltVotingSigner(t *testing.T) {
 	second.passHorizon()
 	require.NoError(t, voting.addProbeAnswer(second))
 	require.ErrorIs(t, second.addProbeAnswer(voting), ErrSecondProcess)
+}
+
+// A compromised node would otherwise restore the records that another signer has ended, and so confirm this one.
+func TestOnlyConfirmedSignerSignsRecordReplacement(t *testing.T) {
+	f := startFixture(t)
+	signReplacement := func(edit func(*protocol.RecordReplacement)) error {
+		asked := &protocol.RecordReplacement{MemberSetHash: f.state.Verifier.MemberSetHash, Receiver: 2, LogNonce: f.log.GetLogNonce(), Token: 5}
+		edit(asked)
+		_, err := f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: f.state.Verifier.MemberSetHash, Replacement: asked})
+		return err
+	}
+	keepFields := func(*protocol.RecordReplacement) {}
+	require.ErrorIs(t, signReplacement(keepFields), ErrRefused)
+	require.True(t, f.addReports(1, 2))
+	require.NoError(t, signReplacement(keepFields))
+	require.ErrorIs(t, signReplacement(func(asked *protocol.RecordReplacement) { asked.LogNonce++ }), ErrRefused)
+	require.ErrorIs(t, signReplacement(func(asked *protocol.RecordReplacement) { asked.MemberSetHash[0]++ }), signer.ErrStale)
+
+	f.takeSnapshot()()
+	require.True(t, f.addReports(1, 2, 3))
+	require.ErrorIs(t, signReplacement(keepFields), ErrRefused, "witnesses do not confirm the log")
+}
+
+// The signer keeps running while it has no node, or its node has no peers. Another signer may have replaced it meanwhile.
+func TestGrantAfterSilenceNeedsNewReports(t *testing.T) {
+	for hasRounds, expected := range map[bool]restart.LogState{true: restart.LogConfirmed, false: restart.LogUnconfirmed} {
+		f := startVoting(t)
+		for range restart.SilenceLimit / time.Second {
+			f.advanceClocks(time.Second)
+			if f.ReadClocks(); hasRounds {
+				f.endRound(protocol.TypeSkip, nil)
+			}
+		}
+		grant, err := f.BeginLease()
+		require.NoError(t, err)
+		require.Equal(t, expected, grant.LogState)
+		require.Equal(t, hasRounds, grant.Horizon != nil)
+	}
+}
+
+func TestQueryReportIsNoWitness(t *testing.T) {
+	f, _ := loseCommitVote(t)
+	for member := range protocol.MemberID(3) {
+		report := f.buildReport(member+1, f.state.Round)
+		report.IsFencing = false
+		report.Signature = f.network.Keys[member+1].SignIdentity(report.BuildMessage(f.state.Verifier.NetworkID))
+		require.NoError(t, f.AddRoundReport(report))
+	}
+	require.Equal(t, restart.LogUnconfirmed, f.GetLogState())
 }

@@ -185,7 +185,7 @@ func (g *Guard) checkTime(proposal verify.Proposal) error {
 	return nil
 }
 
-// SignUnlogged signs an anchor, a ticket, a complaint, a gateway's statement or a round report. In the result, the anchor has the guard's time and the report its round.
+// SignUnlogged signs an anchor, a ticket, a complaint, a gateway's statement, a record replacement or a round report. In the result, the anchor has the guard's time and the report its round.
 func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.UnloggedResult, err error) {
 	if err := g.checkSigningAllowed(); err != nil {
 		return result, err
@@ -211,6 +211,8 @@ func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.Unlogg
 		}
 	case asked.RoundReport != nil:
 		request.RoundReport, err = g.buildRoundReport(asked.MemberSetHash, asked.RoundReport)
+	case asked.Replacement != nil:
+		request.MemberSetHash, request.Replacement, err = asked.Replacement.MemberSetHash, asked.Replacement, g.checkReplacement(asked.Replacement)
 	case asked.Complaint != nil:
 		request.Complaint = &protocol.Complaint{MemberSetHash: s.Verifier.MemberSetHash, Round: s.Round}
 		err = g.checkRound(asked.MemberSetHash, asked.Complaint.Round, 0)

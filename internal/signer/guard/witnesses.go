@@ -48,7 +48,7 @@ func (g *Guard) AddRoundReport(report *protocol.RoundReport) error {
 	if !isMember || report.Member == g.self || !isRequested || !s.Verifier.VerifyIdentitySignature(index, report.BuildMessage(s.Verifier.NetworkID), report.Signature) {
 		return fmt.Errorf("%w: expected a round report that another member has signed for nonce %d and this vote log", ErrRefused, g.restart.probe.Nonce)
 	}
-	fence.AddReply(report.Member, restart.Reply{Round: report.Round, IsMatch: report.IsMatch})
+	fence.AddReply(report.Member, restart.Reply{Round: report.Round, IsMatch: g.log.AcceptsRecord(report.Record), IsWitness: report.IsFencing})
 	fence.UpdateConfirmation()
 	if !fence.HasHorizon() && fence.HasWitnesses() {
 		fence.TakeHorizon()
@@ -59,13 +59,25 @@ func (g *Guard) AddRoundReport(report *protocol.RoundReport) error {
 // buildRoundReport returns the guard's version of asked, once the requester's log nonce has had its effect on the durable record.
 func (g *Guard) buildRoundReport(memberSetHash protocol.Hash, asked *protocol.RoundReport) (*protocol.RoundReport, error) {
 	record, isSynced := g.log.GetNonceRecords().GetSyncedRecord(asked.Requester)
-	_, outcome := restart.Presentation{LogNonce: asked.LogNonce, Kind: restart.KindRequest}.UpdateRecord(record)
-	if !isSynced || outcome.IsChanged {
+	outcome := restart.Presentation{LogNonce: asked.LogNonce, Kind: restart.GetRequestKind(asked.IsFencing)}.UpdateRecord(record)
+	if !isSynced || outcome.IsChanged || asked.LogNonce < signer.MinLogNonce {
 		return nil, fmt.Errorf("%w: the record of member %d does not reflect its request", signer.ErrStale, asked.Requester)
 	}
 	return &protocol.RoundReport{
-		MemberSetHash: memberSetHash, Member: g.self, Requester: asked.Requester, Nonce: asked.Nonce, Round: g.state.Round, LogNonce: asked.LogNonce, IsMatch: outcome.IsMatch,
+		MemberSetHash: memberSetHash, Member: g.self, Requester: asked.Requester, Nonce: asked.Nonce, Round: g.state.Round,
+		LogNonce: asked.LogNonce, Record: record, IsFencing: asked.IsFencing,
 	}, g.checkRound(memberSetHash, g.state.Round, 0)
+}
+
+// checkReplacement returns nil if asked announces the guard's own log, which is confirmed in the current member set.
+func (g *Guard) checkReplacement(asked *protocol.RecordReplacement) error {
+	switch state := g.GetLogState(); {
+	case state != restart.LogConfirmed:
+		return fmt.Errorf("%w: logState=%d, expected a confirmed vote log", ErrRefused, state)
+	case asked.Member != g.self || asked.LogNonce != g.log.GetLogNonce():
+		return fmt.Errorf("%w: member=%d logNonce=%d, expected those of this signer", ErrRefused, asked.Member, asked.LogNonce)
+	}
+	return g.checkRound(asked.MemberSetHash, g.state.Round, 0)
 }
 
 // RecordPresentations is [restart.RecordPresentations] for the guard's records. One call at a time may run concurrently with the other methods, so that no vote waits for its sync.

@@ -24,27 +24,26 @@ func (f *fixture) takeSnapshot() (restore func()) {
 	}
 }
 
-// buildReport returns the response of member to the guard's request.
+// buildReport returns the response of member to the guard's fencing request.
 func (f *fixture) buildReport(member protocol.MemberID, round uint64) *protocol.RoundReport {
 	report := &protocol.RoundReport{
 		MemberSetHash: f.state.Verifier.MemberSetHash, Member: member, Requester: f.self, Nonce: f.restart.probe.Nonce, Round: round,
-		LogNonce: f.log.GetLogNonce(), IsMatch: f.presentNonce(restart.KindRequest, member),
+		LogNonce: f.log.GetLogNonce(), Record: f.presentNonce(restart.KindRequest, member), IsFencing: true,
 	}
 	report.Signature = f.network.Keys[member].SignIdentity(report.BuildMessage(f.state.Verifier.NetworkID))
 	return report
 }
 
-// presentNonce reports whether the last of members matches.
-func (f *fixture) presentNonce(kind restart.PresentationKind, members ...protocol.MemberID) bool {
-	var outcome restart.Outcome
+// presentNonce returns the record of the last of members.
+func (f *fixture) presentNonce(kind restart.PresentationKind, members ...protocol.MemberID) uint64 {
 	for _, member := range members {
 		record, isStored := f.peerRecords[member]
 		if !isStored {
 			record = signer.RecordEmpty
 		}
-		f.peerRecords[member], outcome = restart.Presentation{LogNonce: f.log.GetLogNonce(), Kind: kind}.UpdateRecord(record)
+		f.peerRecords[member] = restart.Presentation{LogNonce: f.log.GetLogNonce(), Kind: kind}.UpdateRecord(record).Record
 	}
-	return outcome.IsMatch
+	return f.peerRecords[members[len(members)-1]]
 }
 
 func (f *fixture) addReports(members ...protocol.MemberID) (isComplete bool) {
@@ -81,7 +80,7 @@ func TestRestoredGuardTakesNoHorizonOnNodesWord(t *testing.T) {
 	understated := f.buildReport(3, position.Round+1)
 	understated.Round--
 	flipped, foreign := f.buildReport(3, position.Round), f.buildReport(3, position.Round)
-	flipped.IsMatch = !flipped.IsMatch
+	flipped.Record++
 	foreign.LogNonce++
 	foreign.Signature = f.network.Keys[3].SignIdentity(foreign.BuildMessage(f.state.Verifier.NetworkID))
 	for index, report := range []*protocol.RoundReport{replayed, understated, flipped, foreign, f.buildReport(3, position.Round+1), f.buildReport(0, position.Round)} {
@@ -184,9 +183,10 @@ func TestGuardSignsNothingBelowStoredSetNumber(t *testing.T) {
 
 func TestNodeCannotFalsifyReport(t *testing.T) {
 	f := startVoting(t)
-	for logNonce := uint64(7); logNonce <= 8; logNonce++ {
-		expected := protocol.RoundReport{MemberSetHash: f.state.Verifier.MemberSetHash, Requester: 2, Round: f.state.Round, LogNonce: logNonce, IsMatch: logNonce == 7}
-		asked := signer.UnloggedRequest{MemberSetHash: expected.MemberSetHash, RoundReport: &protocol.RoundReport{Member: 3, Requester: 2, Round: 1, LogNonce: logNonce, IsMatch: true}}
+	for _, test := range []struct{ logNonce, record uint64 }{{7, 8}, {20, signer.RecordUnknown}} {
+		logNonce := test.logNonce
+		expected := protocol.RoundReport{MemberSetHash: f.state.Verifier.MemberSetHash, Requester: 2, Round: f.state.Round, LogNonce: logNonce, Record: test.record, IsFencing: true}
+		asked := signer.UnloggedRequest{MemberSetHash: expected.MemberSetHash, RoundReport: &protocol.RoundReport{Member: 3, Requester: 2, Round: 1, LogNonce: logNonce, Record: logNonce, IsFencing: true}}
 		_, err := f.SignUnlogged(asked)
 		require.ErrorIs(t, err, signer.ErrStale, "the request has not reached the records")
 		_, err = f.RecordPresentations([]restart.Presentation{{Member: 2, LogNonce: logNonce}})

@@ -105,7 +105,7 @@ func (identity *Identity) RequestUploadSignature(transferHash protocol.Hash) (pr
 }
 
 // CheckApplicant returns nil if the signer will be able to vote as the joining member with the expected checksums, which may be nil.
-func (identity *Identity) CheckApplicant(expected *protocol.KeyChecksums) error {
-	_, err := identity.client.performCall(&request{method: methodCheckApplicant, identityKey: identity.identityKey, checksums: expected})
+func (identity *Identity) CheckApplicant(expected *protocol.KeyChecksums, needsMarker bool) error {
+	_, err := identity.client.performCall(&request{method: methodCheckApplicant, identityKey: identity.identityKey, checksums: expected, needsMarker: needsMarker})
 	return err
 }

@@ -26,7 +26,7 @@ const (
 	maxGenerationCount = 256
 )
 
-const protocolName = "laketon-signer/3"
+const protocolName = "laketon-signer/4"
 
 // listProtocolNames returns the ALPN name. It makes a node of another network or of another version fail the handshake.
 func listProtocolNames(networkID protocol.Hash) []string {
@@ -61,6 +61,7 @@ const (
 	methodSignRoundReport
 	methodAddRoundReport
 	methodAddNamedSet
+	methodBuildSummary
 	methodPublishPage
 	methodReadPage
 	methodReportReach
@@ -93,6 +94,7 @@ type request struct {
 	readiness      protocol.Readiness
 	transferHash   protocol.Hash
 	checksums      *protocol.KeyChecksums
+	needsMarker    bool
 	progress       wire.Progress
 	nonce          uint64
 	horizon, floor signer.Position
@@ -138,7 +140,7 @@ func transcodeOptional[T any](c *codec.Codec, field **T, transcode func(*T, *cod
 func (r *request) Transcode(c *codec.Codec) {
 	c.Uint32(&r.id)
 	switch c.Uint8((*uint8)(&r.method)); r.method {
-	case methodListKeys, methodBeginLease, methodCheckCredentials:
+	case methodListKeys, methodBeginLease, methodBuildSummary, methodCheckCredentials:
 	case methodHeartbeat:
 		c.Bool(&r.hasLinks)
 	case methodShowCertificate:
@@ -164,6 +166,7 @@ func (r *request) Transcode(c *codec.Codec) {
 	case methodCheckApplicant:
 		r.identityKey.Transcode(c)
 		codec.Optional(c, &r.checksums)
+		c.Bool(&r.needsMarker)
 	case methodFollowChain:
 		transcodeProgress(c, &r.progress)
 	case methodAddHandover:
@@ -187,6 +190,7 @@ func (r *request) Transcode(c *codec.Codec) {
 		codec.Optional(c, &r.unlogged.Anchor)
 		codec.Optional(c, &r.unlogged.Complaint)
 		codec.Optional(c, &r.unlogged.Gateway)
+		codec.Optional(c, &r.unlogged.Replacement)
 		transcodeOptional(c, &r.unlogged.Ticket, func(input *signer.TicketInput, c *codec.Codec) {
 			input.Seed.Transcode(c)
 			c.Uint64(&input.Batch)
@@ -348,7 +352,7 @@ func (r *response) Transcode(c *codec.Codec) {
 		c.Uint8((*uint8)(&r.logState))
 	case methodRecordNonces:
 		codec.Slice(c, &r.outcomes, restart.MaxBatchSize)
-	case methodSetHorizon, methodAddReceipt:
+	case methodSetHorizon, methodAddReceipt, methodBuildSummary:
 		r.log.Transcode(c)
 	case methodSignStatement, methodAwaitRelease:
 		r.signed.TranscodeFields(c)

@@ -35,7 +35,7 @@ func (s *server) performImmediate(session *serverSession, call *request, result 
 	case methodCheckCredentials:
 		s.checkCredentials(result)
 	case methodCheckApplicant:
-		err = s.checkApplicant(call.identityKey, call.checksums)
+		err = s.checkApplicant(call.identityKey, call.checksums, call.needsMarker)
 	case methodShowCertificate:
 		if _, err = s.trust.VerifyCertificate(call.certificate); err == nil {
 			s.leaseMutex.Lock()
@@ -155,6 +155,8 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 		result.log = g.BuildSummary()
 	case methodAddReceipt:
 		err = g.AddReceipt(call.receipt)
+		result.log = g.BuildSummary()
+	case methodBuildSummary:
 		result.log = g.BuildSummary()
 	case methodNoteProposal:
 		g.NoteProposal(call.headerHash)

@@ -181,12 +181,12 @@ func (p *process) checkLogOwner() error {
 }
 
 // checkApplicant also refuses a lost log, which needs a receipt. The new set may be unable to certify one without this member.
-func (p *process) checkApplicant(identityKey protocol.PublicKey, expected *protocol.KeyChecksums) error {
+func (p *process) checkApplicant(identityKey protocol.PublicKey, expected *protocol.KeyChecksums, needsMarker bool) error {
 	p.keysMutex.Lock()
 	defer p.keysMutex.Unlock()
 	for _, keys := range p.onlineKeys {
 		if paths := p.config.GetVoteLogPaths(); keys.GetIdentityKey() == identityKey {
-			return cmp.Or(config.CheckApplicant(keys, expected, p.config.KeyFile, paths), signer.CheckLogComplete(paths))
+			return cmp.Or(config.CheckApplicant(keys, expected, needsMarker, p.config.KeyFile, paths), signer.CheckLogComplete(paths))
 		}
 	}
 	return signer.ErrKeysMissing

@@ -41,7 +41,7 @@ type server struct {
 	trust            *protocol.TrustStore
 	keyring          *guard.Keyring
 	listKeys         func() []keyDescription
-	checkApplicant   func(identityKey protocol.PublicKey, expected *protocol.KeyChecksums) error
+	checkApplicant   func(identityKey protocol.PublicKey, expected *protocol.KeyChecksums, needsMarker bool) error
 	checkCredentials func(result *response)
 	readWallClock    func() time.Time
 	// stopProcess takes an error that only a restart can repair.

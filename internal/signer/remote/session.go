@@ -199,6 +199,11 @@ func (session *Session) AddReceipt(receipt *protocol.Receipt) (signer.Summary, e
 	return result.log, err
 }
 
+// BuildSummary calls [guard.Guard.BuildSummary].
+func (session *Session) BuildSummary(handle func(signer.Summary, error)) {
+	session.startCall(&request{method: methodBuildSummary}, func(result *response, err error) { handle(result.log, err) })
+}
+
 // AddRoundReport calls [guard.Guard.AddRoundReport]. handle gets the state of the log after it.
 func (session *Session) AddRoundReport(report *protocol.RoundReport, handle func(restart.LogState, error)) {
 	session.startCall(&request{method: methodAddRoundReport, report: *report}, func(result *response, err error) { handle(result.logState, err) })

@@ -1,0 +1,93 @@
+package recovery
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/signer"
+)
+
+// A process that is cut off cannot know whether another machine has obtained witnesses meanwhile. Its peers refuse that machine for
+// longer than restart.SilenceLimit, unless its links are reset. So it recovers after that time, and when a quorum's links are gone.
+
+const (
+	// After queryDelay without contact, the member queries all others, and repeats that every queryInterval.
+	queryDelay    = restart.SilenceLimit / 2
+	queryInterval = queryDelay / 2
+	// silenceRoundTripCount lengthens the limit in a very slow network. Another machine needs more round trips before it can sign.
+	silenceRoundTripCount = 3
+)
+
+// contact tracks when a quorum was last known to be in reach.
+type contact struct {
+	// confirmedAt is the time of the latest new round, or of the query that q-1 members have answered.
+	confirmedAt time.Duration
+	position    signer.Position
+	// repliers holds the members that have replied since queriedAt. It is nil while no query is open.
+	repliers               map[*local.Peer]bool
+	queriedAt, nextQueryAt time.Duration
+}
+
+func (r *Recovery) confirmContact(confirmedAt time.Duration) {
+	r.contact = contact{confirmedAt: confirmedAt, position: r.member.GetPosition(), nextQueryAt: confirmedAt + queryDelay}
+}
+
+// noteReply takes a reply to the current probe.
+func (r *Recovery) noteReply(sender *local.Peer) {
+	m, contact := r.member, &r.contact
+	if _, hasReplied := r.fence.FindReply(sender.ID); !hasReplied && !r.HasQuorum {
+		r.confirmContact(m.Now.Monotonic)
+	} else if contact.repliers != nil {
+		if contact.repliers[sender] = true; len(contact.repliers)+1 >= m.Verifier.QuorumSize {
+			r.confirmContact(contact.queriedAt)
+		}
+	}
+}
+
+func (r *Recovery) getSilenceDeadline() time.Duration {
+	return r.contact.confirmedAt + max(restart.SilenceLimit, silenceRoundTripCount*r.member.GetQuorumRoundTrip())
+}
+
+// CheckSilence must precede the handling of any event at the current time.
+func (r *Recovery) CheckSilence() {
+	if r.member.Now.Monotonic >= r.getSilenceDeadline() {
+		r.handleLostContact()
+	}
+}
+
+// handleLostContact also drops the replies of a recovery that has had no quorum, because their senders may become witnesses of another machine.
+func (r *Recovery) handleLostContact() {
+	m := r.member
+	if r.Suspension != "" || m.HaltReason != "" || !r.fence.HasHorizon() && !r.fence.HasReplies() {
+		r.confirmContact(m.Now.Monotonic)
+		return
+	}
+	r.restartRecovery(r.IsCurrent())
+	r.hasLostContact, m.Actions.IsGrantOutdated = true, r.hasLease
+}
+
+// maintainContact sends the queries that are due.
+func (r *Recovery) maintainContact() {
+	m, contact := r.member, &r.contact
+	// The holder of a lease is replaced by a standby, which needs no new horizon.
+	wasIsolated := r.isIsolated
+	if r.isIsolated = len(m.Members)-m.LinkedCount >= m.Verifier.QuorumSize; r.isIsolated && !wasIsolated && !r.hasLease {
+		r.handleLostContact()
+	}
+	if contact.position != m.GetPosition() {
+		r.confirmContact(m.Now.Monotonic)
+	}
+	m.HasReached(r.getSilenceDeadline())
+	r.hasLostContact = r.hasLostContact && !r.HasQuorum
+	if !r.HasQuorum || r.getLogNonce() == 0 || !m.HasReached(contact.nextQueryAt) {
+		return
+	}
+	if contact.nextQueryAt = m.ScheduleAfter(queryInterval); contact.repliers == nil {
+		contact.repliers, contact.queriedAt = make(map[*local.Peer]bool), m.Now.Monotonic
+	}
+	m.SendStream(r.buildRequest(), m.SamplePeers(len(m.Members), func(peer *local.Peer) bool { return peer.IsMember() && !contact.repliers[peer] })...)
+}
+
+// IsAwaitingQuorum reports whether the member recovers because it has lost contact, and has not regained it.
+func (r *Recovery) IsAwaitingQuorum() bool { return r.hasLostContact && !r.HasQuorum }

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/wire"
+)
+
+// A member that is cut off cannot know whether its keys have run elsewhere, so it signs nothing on its return until q-1 members confirm its log.
+func TestDisconnectedMemberRecoversBeforeItSigns(t *testing.T) {
+	for areLinksClosed, outage := range map[bool]time.Duration{false: restart.SilenceLimit + time.Second, true: time.Second} {
+		s := startHealthyCluster(t, 1, 4)
+		target, isReachable := s.members[0], map[protocol.MemberID]bool{}
+		s.addFilter(filter{isPartition: areLinksClosed, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+			return from == target.id && !isReachable[to] || to == target.id && !isReachable[from]
+		}})
+		s.runFor(outage)
+		status := target.processes[0].status
+		require.Equal(t, [2]string{string(consensus.StateStalled), string(consensus.ReasonNoQuorum)}, [2]string{string(status.State), string(status.Reason)})
+
+		past := &s.oracle.histories[target.id]
+		statementCount := past.countStatements()
+		isReachable[1] = true
+		s.refreshAllLinks(0)
+		s.runFor(6 * time.Second)
+		require.Greater(t, target.processes[0].status.Batch, status.Batch, "it follows the certificates of member 1")
+		require.Equal(t, statementCount, past.countStatements(), "areLinksClosed=%t", areLinksClosed)
+
+		isReachable[2] = true
+		s.refreshAllLinks(0)
+		requireResumption(t, target)
+		requireNoViolation(t, s)
+	}
+}
+
+// Queries keep the members in contact between two rounds, but only a pause shows in the clock.
+func TestLongPeriodNeedsRecoveryOnlyAfterPause(t *testing.T) {
+	scenario := NewHealthyScenario(1, 31)
+	setPeriod(&scenario.Parameters, 120_000)
+	s := New(scenario)
+	require.True(t, s.runUntil(20*s.getPeriod(), func() bool { return s.oracle.getCommittedCount() > 1 }), s.describeMembers())
+	s.runFor(time.Second)
+	target := s.members[0].processes[0]
+	recovery := target.replies.latest.nonce
+	s.runFor(2 * s.getPeriod())
+	require.Equal(t, recovery, target.replies.latest.nonce)
+	target.pauseProcess(restart.PauseLimit + time.Second)
+	s.runFor(restart.PauseLimit + 2*time.Second)
+	require.Equal(t, consensus.ReasonAwaitingHorizon, target.status.Reason)
+	requireNoViolation(t, s)
+}
+
+// Member 6 is down while member 0 reboots, and then completes a bare quorum in which member 0 has restarted.
+func TestRecordFromBeforeRebootsConfirmsLog(t *testing.T) {
+	s := startHealthyCluster(t, 1, 7)
+	target, absent := s.members[0], s.members[6]
+	absent.killProcesses(false)
+	for range 3 {
+		target.killProcesses(true)
+		target.ensureProcess()
+		requireResumption(t, target)
+		s.runFor(5 * time.Second)
+	}
+	for _, m := range []*member{s.members[4], s.members[5], target} {
+		m.killProcesses(false)
+	}
+	target.ensureProcess()
+	s.runFor(2 * restart.SilenceLimit)
+	absent.ensureProcess()
+	requireResumption(t, target, absent)
+	requireNoViolation(t, s)
+}
+
+// The survivors of a long stall need matches, which the member with the lost disk must give.
+func TestRecoverOfLostDiskSufficesAfterLongStall(t *testing.T) {
+	s := startHealthyCluster(t, 1, 4)
+	lost := s.members[2]
+	s.members[3].killProcesses(true)
+	lost.killProcesses(true)
+	lost.disk, lost.isAtRisk = newEmptyDisk(), true
+	s.runFor(2 * restart.SilenceLimit)
+	lost.ensureProcess()
+	s.runFor(3 * time.Second)
+	lost.acceptRisk()
+	requireResumption(t, s.members[:3]...)
+	requireNoViolation(t, s)
+}
+
+// The link of a node shows nothing about its signer, which may be a former one.
+func TestUnsignedAnnouncementReplacesNoRecord(t *testing.T) {
+	s := startHealthyCluster(t, 1, 4)
+	sender, receiver := s.members[0].processes[0], s.members[1].processes[0]
+	announcement := wire.NonceAnnouncement{MemberSetHash: s.verifier.MemberSetHash, Claimant: wire.Claimant{InstanceID: sender.processID}, LogNonce: 77}
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		status, isStatus := message.Body.(*wire.NonceStatus)
+		if isStatus {
+			announcement.Token = status.Token
+		}
+		return isStatus
+	}})
+	announce := func(signedReceiver protocol.MemberID) uint64 {
+		signed := protocol.RecordReplacement{MemberSetHash: s.verifier.MemberSetHash, Receiver: signedReceiver, LogNonce: 77, Token: announcement.Token}
+		announcement.Signature = sender.keys.SignIdentity(signed.BuildMessage(s.verifier.NetworkID))
+		receiver.scheduleDelivery(sender.id, &wire.Message{Body: new(announcement)})
+		s.runFor(time.Second)
+		return receiver.signer.GetNonceRecords().GetRecord(sender.id)
+	}
+	require.Equal(t, sender.signer.GetLogNonce(), announce(receiver.id), "it has no token")
+	require.Equal(t, sender.signer.GetLogNonce(), announce(2))
+	require.EqualValues(t, 77, announce(receiver.id))
+}
