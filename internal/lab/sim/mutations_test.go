@@ -141,6 +141,8 @@ var mutations = []mutation{
 	newDirectedMutation("lost_record_is_unknown", "TestStaleMachineWaitsForWitness",
 		substitution{"internal/signer/nonce_records.go", "if log.state.version == initialLogVersion {", "if true {"}),
 	newDirectedMutation("announcement_token", "TestStaleMachineWaitsForWitness", substitution{registrarPath, " && claim.Token != 0 && claim.Token == entry.token", ""}),
+	newDirectedMutation("matches_of_earlier_sets", "TestMoveSeeds", substitution{thresholdsPath, "f.findFirstSetNumber(), f.setNumber)", "f.setNumber, f.setNumber)"}),
+	newDirectedMutation("joiner_witnesses", "TestMoveSeeds", substitution{thresholdsPath, "QuorumSize + 1", "QuorumSize"}),
 	// The peers' refusal and the probe each stop a second process, so both checks are removed.
 	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", disableCondition(registrarPath, "entry.isSecondProcess(&claim)"),
 		substitution{"internal/consensus/recovery/peers.go", "m.HaltReason = local.ReasonSecondProcess", ""}),

@@ -81,6 +81,8 @@ type history struct {
 	// lostRound is highestRound at the time when the log was lost or rolled back.
 	lostRound    uint64
 	isRolledBack bool
+	// otherMachineRound is highestRound at the return to a former machine, until that one's log is confirmed.
+	otherMachineRound uint64
 }
 
 type proposedHeader struct {
@@ -401,6 +403,7 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	if p.pausedUntil > o.simulation.disturbedUntil || !p.canVote() && p.isInOffice() {
 		o.simulation.recordDisturbance(0)
 	}
+	o.checkConfirmation(p)
 	if p.isLogIncomplete {
 		o.trackRecovery(p)
 	}

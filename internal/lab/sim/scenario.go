@@ -37,6 +37,8 @@ type Scenario struct {
 	MeanChangeInterval time.Duration
 	// MeanAmendmentInterval, if set, is the time between random reinstatements and changes of the period.
 	MeanAmendmentInterval time.Duration
+	// HasMoveAcrossHandover moves one member to another machine and back, around a replacement.
+	HasMoveAcrossHandover bool
 	// IsRealCryptography selects BLS, Ed25519 and ECVRF instead of the model.
 	IsRealCryptography bool
 	// HasCancellingKeys gives members 0 and 1 of the model vote keys whose sum is zero.
@@ -185,6 +187,22 @@ func GenerateCombinedScenario(seed uint64, memberCount int) Scenario {
 	scenario.FaultDuration, scenario.MeanFaultInterval = time.Minute, pickDuration(random, time.Second, 1, 2, 4)
 	scenario.Faults = listFaults("crash", "power_loss", "clock_step", "disk_replacement", pickOne(random, "partition", "pause"))
 	scenario.LongShutdownCount = random.IntN(3)
+	return scenario
+}
+
+// GenerateMoveScenario draws a scenario in which a member's former machine returns after a replacement, and f liars match every log nonce.
+// That member's old disk is one fault more, so no other fault loses a log, and the liars withhold nothing unless the honest others are a quorum.
+func GenerateMoveScenario(seed uint64, memberCount int) Scenario {
+	random := rand.New(rand.NewPCG(seed, 3))
+	scenario := GenerateScenario(seed, cmp.Or(memberCount, 4+random.IntN(9)))
+	if scenario.MemberCount%3 != 0 {
+		scenario.Behaviours = nil
+	}
+	scenario.LiarCount, scenario.Behaviours = protocol.ComputeFaultLimit(scenario.MemberCount), append(scenario.Behaviours, "understated_recovery_replies")
+	scenario.HasMoveAcrossHandover, scenario.HasMemberChanges, scenario.ApplicantCount, scenario.AreProofsShared = true, true, 1, false
+	scenario.Parameters.EpochLength, scenario.Network.LossRate = min(scenario.Parameters.EpochLength, 8), min(scenario.Network.LossRate, maxTolerableLossRate)
+	scenario.FaultDuration, scenario.MeanFaultInterval = 35*time.Second, pickDuration(random, time.Second, 2, 5)
+	scenario.Faults = listFaults(pickOne(random, "none", "crash", "pause"), pickOne(random, "none", "partition", "selective_loss", "nonce_records_loss", "power_loss"))
 	return scenario
 }
 

@@ -48,6 +48,7 @@ type selection struct {
 	behaviours, faults string
 	hasMemberChanges   bool
 	isCombined         bool
+	hasMove            bool
 }
 
 func (selected selection) formatFlags() []string {
@@ -61,6 +62,9 @@ func (selected selection) generateScenario(seed uint64) Scenario {
 	scenario := GenerateScenario(seed, selected.memberCount)
 	if selected.isCombined {
 		scenario = GenerateCombinedScenario(seed, selected.memberCount)
+	}
+	if selected.hasMove {
+		scenario = GenerateMoveScenario(seed, selected.memberCount)
 	}
 	scenario.IsRealCryptography = selected.isReal
 	if selected.behaviours != "" {
@@ -126,4 +130,9 @@ func TestSeeds(t *testing.T) {
 // TestCombinedSeeds takes the flags of TestSeeds, and runs a fifth as many seeds.
 func TestCombinedSeeds(t *testing.T) {
 	runSeeds(t, *firstSeed, (*seedCount+4)/5, selection{memberCount: *memberCount, behaviours: *behaviours, faults: *faults, isCombined: true})
+}
+
+// TestMoveSeeds takes the flags of TestSeeds, and runs half as many seeds.
+func TestMoveSeeds(t *testing.T) {
+	runSeeds(t, *firstSeed, (*seedCount+1)/2, selection{memberCount: *memberCount, behaviours: *behaviours, faults: *faults, hasMove: true})
 }

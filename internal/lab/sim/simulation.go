@@ -146,6 +146,7 @@ func (s *Simulation) Run() (Result, error) {
 	faultInjector{s}.scheduleFault()
 	s.scheduleMemberChanges()
 	s.scheduleAmendments()
+	s.scheduleMove()
 	s.monitorStalls(stallMonitor{})
 	remaining := s.scenario.FaultDuration - s.now
 	for range s.scenario.LongShutdownCount {
