@@ -45,6 +45,13 @@ func (r *Recovery) noteReply(sender *local.Peer) {
 	}
 }
 
+// noteRequest ends the backoff for a member that has resumed. The backlog of its pause may have used up the budget for this member's latest request.
+func (r *Recovery) noteRequest(sender *local.Peer) {
+	if _, hasReplied := r.fence.FindReply(sender.ID); !hasReplied && sender.IsMember() && r.IsAwaitingQuorum() {
+		r.askCount, r.nextAskAt = 0, min(r.nextAskAt, r.member.Now.Monotonic+restart.ProbeDelay/2)
+	}
+}
+
 func (r *Recovery) getSilenceDeadline() time.Duration {
 	return r.contact.confirmedAt + max(restart.SilenceLimit, silenceRoundTripCount*r.member.GetQuorumRoundTrip())
 }

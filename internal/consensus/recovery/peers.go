@@ -43,6 +43,7 @@ func (r *Recovery) NoteProposal(sender *local.Peer, proposal *wire.Proposal) {
 func (r *Recovery) HandleRequest(sender *local.Peer, request *wire.RecoveryRequest, isAdmitted bool) {
 	r.peers.GetState(sender).probe = &request.Probe
 	r.ReturnProbe(sender, request.Probe)
+	r.noteRequest(sender)
 	switch {
 	case !isAdmitted:
 	case request.LogNonce < signer.MinLogNonce:
