@@ -21,8 +21,10 @@ type machine struct {
 }
 
 // loadReleasedMachine returns what a node of commit 24168be has left after a reboot, some votes and a stop.
-func loadReleasedMachine(t *testing.T) *machine {
-	stored, err := zip.OpenReader("testdata/log-of-24168be.zip")
+func loadReleasedMachine(t *testing.T) *machine { return loadMachine(t, "testdata/log-of-24168be.zip") }
+
+func loadMachine(t *testing.T, path string) *machine {
+	stored, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, stored.Close()) }()
 	readFile := func(name string) []byte {
@@ -31,6 +33,9 @@ func loadReleasedMachine(t *testing.T) *machine {
 		return content
 	}
 	m := &machine{files: [3]*signertest.File{signertest.NewFile(readFile("data/votes.log")), signertest.NewFile(readFile("votes.log")), {}}}
+	if _, err := fs.Stat(stored, NonceFileName); err == nil {
+		m.files[2] = signertest.NewFile(readFile(NonceFileName))
+	}
 	_, err = m.marker.WriteAt(readFile("marker"), 0)
 	require.NoError(t, err)
 	state, err := decodeSuperblock(m.files[0].GetContent())
@@ -83,6 +88,32 @@ func TestFirstStartUpgradesReleasedLog(t *testing.T) {
 	require.NotEqual(t, upgraded.GetLogNonce(), recoveredNonce)
 	m.marker = signertest.Marker{}
 	require.NotEqual(t, recoveredNonce, m.startSigner(t).GetLogNonce())
+}
+
+// A node of commit a5c6ce3f has left the files, with log version 2. The start is interrupted at each of its writes.
+func TestUpgradeOfVersion2KeepsVotesNonceAndRecords(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for operationCount, isInterrupted := 0, true; isInterrupted; operationCount++ {
+		m := loadMachine(t, "testdata/log-of-a5c6ce3f.zip")
+		expectedMarker, expectedRecords := readMarker(&m.marker), m.files[2].GetContent()
+		inspected, err := m.openSigner(Options{})
+		require.NoError(t, err)
+		require.Equal(t, []byte{2, 2, 2, 2}, m.listVersions())
+
+		file := m.files[operationCount%2]
+		file.FailAfter(operationCount / 2)
+		_, err = m.openSigner(m.getStartOptions())
+		isInterrupted = err != nil
+		file.FailAfter(-1)
+		file.LosePower(random)
+		upgraded, expected := m.startSigner(t), inspected.TakeLoggedRequests()
+		require.NotEmpty(t, expected)
+		require.Equal(t, expected, upgraded.TakeLoggedRequests())
+		require.Equal(t, []byte{3, 3, 3, 3}, m.listVersions())
+		require.True(t, upgraded.AcceptsRecord(expectedMarker.logNonce))
+		require.Equal(t, expected[0].Statement.MemberSetHash, upgraded.GetConfirmedSet())
+		require.Equal(t, expectedRecords, m.files[2].GetContent())
+	}
 }
 
 func TestInterruptedUpgradeIsHarmless(t *testing.T) {
