@@ -29,5 +29,10 @@ func (m *Manager) AdoptAddresses(addresses []wire.MemberAddress) {
 	_ = applyAddresses(addresses, m.addresses.addAddress)
 }
 
+// AdoptNamedSet verifies and keeps the named set of another node of this member. It ignores one that is invalid or out of date.
+func (m *Manager) AdoptNamedSet(named *wire.NamedSet) {
+	_ = m.applyNamedSet(&peer{id: NoMember}, named)
+}
+
 // QueryAddress adds a query for address to the next actions.
 func (m *Manager) QueryAddress(address string) { m.directory.sendQuery(address) }

@@ -101,7 +101,8 @@ func (n *node) createSigningBackend() {
 	s.failover = failover.New(failover.Config{
 		StateFiles: n.stateFiles,
 		Signing:    backendConfig, Settings: n.config, Client: n.signerClient, Links: n.links, Stamps: n.stamps, Members: s.membership, Evidence: s.evidence,
-		Survey: s.survey, Lottery: s.lottery, OpenMesh: n.openMesh, OpenStandbyPort: n.openStandbyPort, HandleLinkState: n.newRouter().HandleLinkState,
+		Survey: s.survey, Lottery: s.lottery, Archive: n.archive, Backfill: s.backfill,
+		OpenMesh: n.openMesh, OpenStandbyPort: n.openStandbyPort, HandleLinkState: n.newRouter().HandleLinkState,
 	})
 	s.signing = s.failover
 }

@@ -37,6 +37,7 @@ const (
 type Backfill struct {
 	config   Config
 	wake     chan struct{}
+	offers   chan peerMessage[[]protocol.LeaderCertificate]
 	frontier frontierRepair
 
 	// These belong to the goroutine of RepairGaps. The key of a gap is its oldest batch.
@@ -91,7 +92,8 @@ func (gap *gapRepair) beginPass() {
 // NewBackfill returns a back-fill. The caller runs [Backfill.RepairGaps].
 func NewBackfill(config Config) *Backfill {
 	return &Backfill{
-		config: config, wake: make(chan struct{}, 1), window: transferWindow{size: urgentBatchCount},
+		config: config, wake: make(chan struct{}, 1), offers: make(chan peerMessage[[]protocol.LeaderCertificate], wire.MaxNodeCount),
+		window:   transferWindow{size: urgentBatchCount},
 		requests: make(map[protocol.MemberID]*fetch), isOverdue: make(map[protocol.MemberID]bool),
 	}
 }
@@ -155,6 +157,8 @@ func (service *Backfill) RepairGaps(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-service.wake:
+		case offer := <-service.offers:
+			service.storeOffer(offer.from, offer.body)
 		case <-time.After(dueDelay):
 		case <-verificationDue:
 			service.verifyNextRun()

@@ -23,9 +23,11 @@ import (
 	"laketon.example/laketon/internal/node/proofs"
 	"laketon.example/laketon/internal/node/signing"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/remote"
 	"laketon.example/laketon/internal/stamp"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
@@ -78,6 +80,8 @@ type Config struct {
 	Evidence   *proofs.Service
 	Survey     *health.Survey
 	Lottery    *lottery.Setting
+	Archive    *archive.Archive
+	Backfill   *replica.Backfill
 	OpenMesh   func(crypto.Signer, []transport.Peer) (transport.Network, error)
 	// OpenStandbyPort answers queries at the peer port until closePort is called.
 	OpenStandbyPort func() (closePort func(), err error)
@@ -87,6 +91,7 @@ type Config struct {
 func New(config Config) *Service {
 	self, logger, trust, engine := config.Signing.Self, config.Signing.Logger, config.Signing.Trust, config.Signing.Engine
 	shared := &sharedState{logger: logger, trust: trust, client: config.Client, engine: engine, config: &config, address: wire.NodeAddress(config.Settings.AdvertisedAddress)}
+	shared.history.archive = config.Archive
 	return &Service{
 		logger: logger, trust: trust, client: config.Client, engine: engine, status: config.Signing.Status, config: &config, shared: shared,
 		watcher: headWatcher{self: self, trust: trust, membership: config.Members},

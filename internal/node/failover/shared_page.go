@@ -5,18 +5,25 @@ import (
 	"laketon.example/laketon/internal/node/health"
 	"laketon.example/laketon/internal/node/lottery"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/signer/remote"
 	"laketon.example/laketon/internal/storage/seallog"
 	"laketon.example/laketon/internal/wire"
 )
 
 // The page numbers of remote.TopicMember. Each pending request has a page from firstRequestPage on.
 const (
-	sealsPage uint16 = iota
+	sealsPage = remote.SealsPage + iota
 	lotteryPage
 	addressesPage
 	healthPage
 	forkPage
 	firstRequestPage
+)
+
+// The pages of remote.TopicMember that hold a historyPage.
+const (
+	historyRequestPage uint16 = 1<<15 + iota
+	historyOfferPage
 )
 
 // In remote.TopicEvidence, the pages below firstClaimsPage hold transfers. Each of the others holds the claims of up to maxPageClaimantCount members.
@@ -29,7 +36,7 @@ const (
 type sharedPage struct {
 	seals   []seallog.Seal
 	lottery *lottery.State
-	// nodeAddress is the publisher's advertised address, and directory holds its address records.
+	// nodeAddress is the publisher's advertised address, and directory holds its address records and the named set.
 	nodeAddress wire.NodeAddress
 	directory   *wire.Directory
 	health      *sharedHealth

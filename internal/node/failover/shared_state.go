@@ -44,6 +44,7 @@ type sharedState struct {
 	engine  *core.EngineHandle
 	config  *Config
 	address wire.NodeAddress
+	history sharedHistory
 
 	hasOtherNode atomic.Bool
 	holderHealth atomic.Pointer[sharedHealth]
@@ -57,7 +58,7 @@ type sharedState struct {
 	otherAddresses []wire.NodeAddress
 }
 
-func (state *sharedState) publishPage(key pageKey, page *sharedPage) {
+func (state *sharedState) publishPage(key pageKey, page codec.Value) {
 	content := codec.Encode(page)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -107,6 +108,9 @@ func (state *sharedState) readPages(ctx context.Context, session *remote.Session
 	hasOtherNode, err := session.ReadPages(topic, version, func(content []byte) {
 		if page := new(sharedPage); ctx.Err() == nil && codec.Decode(content, page) == nil {
 			adopt(page)
+		} else if page := new(historyPage); codec.Decode(content, page) == nil {
+			state.history.adoptRequest(page)
+			state.config.Backfill.OfferCertificates(state.config.Signing.Self, page.certificates)
 		}
 	})
 	state.hasOtherNode.Store(hasOtherNode)
@@ -135,6 +139,12 @@ func (state *sharedState) publishMemberPages() {
 	for index := range pending {
 		state.publishPage(pageKey{remote.TopicMember, firstRequestPage + uint16(index)}, &sharedPage{requests: &pending[index]})
 	}
+	request := new(historyPage)
+	if state.hasOtherNode.Load() && state.client.HasLinks.Load() {
+		request = state.history.buildRequest(time.Now())
+	}
+	state.publishPage(pageKey{remote.TopicMember, historyRequestPage}, request)
+	state.publishPage(pageKey{remote.TopicMember, historyOfferPage}, state.history.buildOffer(time.Now()))
 }
 
 func (state *sharedState) adoptMemberPage(page *sharedPage) {
@@ -157,6 +167,7 @@ func (state *sharedState) adoptMemberPage(page *sharedPage) {
 	}
 	if page.directory != nil {
 		state.config.Members.MergeAddresses(page.directory.Addresses)
+		state.config.Members.MergeNamedSet(page.directory.Named)
 	}
 	if page.requests != nil {
 		state.config.Members.MergeRequests(page.requests)

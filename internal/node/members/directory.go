@@ -23,6 +23,16 @@ func (service *Service) MergeAddresses(addresses []wire.MemberAddress) {
 	service.manager.AdoptAddresses(addresses)
 }
 
+// MergeNamedSet adopts the named set of another node of this member, unless named is nil.
+func (service *Service) MergeNamedSet(named *wire.NamedSet) {
+	if named == nil {
+		return
+	}
+	defer channels.SendSignal(service.events.Wake)
+	defer service.lockManager()()
+	service.manager.AdoptNamedSet(named)
+}
+
 // MergeRequests adopts the requests that another node of this member has accepted.
 func (service *Service) MergeRequests(requests *wire.SetRequests) {
 	defer channels.SendSignal(service.events.Wake)
@@ -30,10 +40,10 @@ func (service *Service) MergeRequests(requests *wire.SetRequests) {
 	service.manager.AdoptRequests(requests)
 }
 
-// ExportState returns the addresses and the submitted requests, for this member's other nodes.
+// ExportState returns the addresses, the named set and the submitted requests, for this member's other nodes.
 func (service *Service) ExportState() (*wire.Directory, []wire.SetRequests) {
 	defer service.lockManager()()
-	return service.manager.BuildDirectory(&wire.DirectoryRequest{SetNumber: math.MaxUint32, HasNamedSet: true}), service.manager.ListSubmittedRequests()
+	return service.manager.BuildDirectory(&wire.DirectoryRequest{SetNumber: math.MaxUint32}), service.manager.ListSubmittedRequests()
 }
 
 // OpenLinks calls openMesh with the link key and the peers, neither of which changes during that call.

@@ -73,6 +73,9 @@ func (s *server) exchangeNodeState(session *serverSession, call *request, result
 	switch call.method {
 	case methodPublishPage:
 		s.boards[call.topic].putPage(&session.contender, call.pageNumber, call.text)
+		if call.topic == TopicMember && call.pageNumber == SealsPage && s.lease.holder == &session.contender {
+			s.seals.setContent(call.text)
+		}
 	case methodReadPage:
 		next := s.boards[call.topic].findNextPage(&session.contender, call.afterVersion)
 		result.pageVersion, result.pageContent, result.hasOtherSession = next.version, next.content, len(s.sessions) > 1

@@ -276,6 +276,10 @@ func (p *process) serveNodes(parent context.Context) error {
 	if err != nil {
 		return err
 	}
+	seals, err := openDurablePage(p.config.DataDirectory, p.stateFiles)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", p.config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address=%q: %w; expected a free port on an address of this machine", p.config.ListenAddress, err)
@@ -285,12 +289,16 @@ func (p *process) serveNodes(parent context.Context) error {
 	s := &server{
 		logger: p.Logger, trust: p.trust, keyring: p.keyring, listKeys: p.listKeys, checkApplicant: p.checkApplicant, readWallClock: p.ReadWallClock, stopProcess: stop, guard: rules,
 		checkCredentials: p.checkCredentials, refusalWarnings: rate.Sometimes{Interval: warningInterval}, handshakeWarnings: rate.Sometimes{Interval: warningInterval},
-		lease: lease{changedAt: time.Now(), progress: rules.GetProgress()}, sessions: make(map[*contender]*serverSession),
+		lease: lease{changedAt: time.Now(), progress: rules.GetProgress()}, sessions: make(map[*contender]*serverSession), seals: seals,
+	}
+	if content := seals.content.Load(); content != nil {
+		s.boards[TopicMember].putPage(nil, SealsPage, *content)
 	}
 	p.Logger.Info("signer started", "network_id", p.trust.GetLatestVerifier().NetworkID, "listen_address", listener.Addr(), "version", version.ReadBuild().Version)
 	var maintenance sync.WaitGroup
 	maintenance.Go(func() { p.stateFiles.RunChecks(ctx) })
 	maintenance.Go(func() { p.runMaintenance(ctx, s) })
+	maintenance.Go(func() { seals.runWriter(ctx, p.Logger) })
 	s.acceptNodes(ctx, listener, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: p.loadTLSConfig})
 	if maintenance.Wait(); errors.Is(context.Cause(ctx), signer.ErrLogFailed) {
 		return context.Cause(ctx)

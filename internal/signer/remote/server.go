@@ -44,6 +44,7 @@ type server struct {
 	checkApplicant   func(identityKey protocol.PublicKey, expected *protocol.KeyChecksums, needsMarker bool) error
 	checkCredentials func(result *response)
 	readWallClock    func() time.Time
+	seals            *durablePage
 	// stopProcess takes an error that only a restart can repair.
 	stopProcess context.CancelCauseFunc
 

@@ -144,11 +144,21 @@ func TestStandbyAdoptsRequestLotterySettingAndQuorumMargin(t *testing.T) {
 
 func TestSealOfFormerHolderIsRecorded(t *testing.T) {
 	t.Parallel()
+	checkSealOfFormerHolder(t, false)
+}
+
+func TestSealOfFormerHolderIsRecordedAfterRestartOfSigners(t *testing.T) {
+	t.Parallel()
+	checkSealOfFormerHolder(t, true)
+}
+
+func checkSealOfFormerHolder(t *testing.T, restartsSigners bool) {
 	parameters := nodetest.GetSealingParameters()
 	parameters.EpochLength = 64
 	f := createFixture(t, parameters)
+	var processes []*signerProcess
 	for index := range 4 {
-		f.createSigner(index).startProcess()
+		processes = append(processes, f.createSigner(index).startProcess())
 	}
 	f.StartAll()
 	expected := protocol.Hash{1}
@@ -164,6 +174,12 @@ func TestSealOfFormerHolderIsRecorded(t *testing.T) {
 		stops.Go(func() { f.StopMember(index) })
 	}
 	stops.Wait()
+	for _, process := range processes {
+		if restartsSigners {
+			process.stopProcess()
+			process.startProcess()
+		}
+	}
 	// Of the nodes that continue, none has received the seal.
 	standby := f.addStandby(holder)
 	for _, index := range []int{standby, (leader + 2) % 4, (leader + 3) % 4} {
