@@ -167,7 +167,10 @@ func (f *faultyFirm) runFault(kind string, isOldest, isRunning bool, changeFile 
 		time.Sleep(4 * period)
 	}
 	if f.stopRun != nil {
-		f.postNewEntries(1, 30) // After a refusal, the entry may still become final.
+		// After a refusal, the entry may still become final.
+		if problem := f.postNewEntries(1, 30); changeFile == nil && (kind == "pending/*.segment" || kind == "acknowledged_serials") {
+			require.Equal(f, document.ProblemOverloaded, problem)
+		}
 		time.Sleep(period)
 		f.stopGateway()
 	}
