@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
@@ -132,12 +131,10 @@ func TestDamagedHandoverHashesAreIgnoredAndRewritten(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-// Expected failure: the forged handover names the authentic member set, and the directory lacks its hash, its batch and the next.
-func TestKnownIssueTwinHandoverInGapMisleadsObserver(t *testing.T) {
+// The forged handover names the authentic member set, and the directory lacks its hash, its batch and the next.
+func TestTwinHandoverInGapNeedsHistoryProof(t *testing.T) {
 	t.Parallel()
-	err := importAfterTwinHandover(t, 1, false)
-	t.Logf("import from the honest source: %v", err)
-	knownissue.RequireReproduced(t, err != nil)
+	require.NoError(t, importAfterTwinHandover(t, 1, false))
 }
 
 func TestLostHandoversAreRefetchedAcrossPages(t *testing.T) {

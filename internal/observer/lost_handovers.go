@@ -3,11 +3,14 @@ package observer
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
+	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
@@ -111,7 +114,41 @@ func (s *source) stageHandovers(ctx context.Context) (*protocol.TrustStore, erro
 	if s.store.lacksKnownHandover(staged) {
 		return nil, cmp.Or(fetchErr, errHandoversEndEarly)
 	}
+	for _, handover := range staged.ListHandovers()[knownCount:] {
+		if hasLostHandover && s.store.needsHistoryProof(handover) {
+			if err := s.checkAncestor(ctx, &handover.Certificate.Header, s.store.loadedHeader); err != nil {
+				return nil, fmt.Errorf("no proof links the handover to member set %d to the latest stored batch; if no source has one, restore handovers.log: %w", handover.Update.Number, err)
+			}
+		}
+	}
 	return staged, fetchErr
+}
+
+// needsHistoryProof reports whether handover precedes loadedHeader, and checkStagedHandovers has no hash to compare it with.
+// It could then be a twin: another header under retired keys that names the authentic member set.
+func (s *store) needsHistoryProof(handover *protocol.Handover) bool {
+	number, batch := handover.Update.Number, handover.Certificate.Header.Batch
+	isPinned := number == s.pinnedSetNumber || int(number) <= len(s.loadedHashes)/sha256.Size
+	return !isPinned && s.loadedHeader != nil && batch < s.loadedHeader.Batch && !s.hasBatch(batch) && !s.hasBatch(batch+1)
+}
+
+// checkAncestor returns nil if hashes in a bundle of the source link ancestor to descendant.
+func (s *source) checkAncestor(ctx context.Context, ancestor, descendant *protocol.Header) error {
+	unseen, certificateCount := []protocol.Hash{ancestor.ComputeHash(), descendant.ComputeHash()}, 0
+	visitor := audit.Visitor{VisitCertificate: func(linked *protocol.LeaderCertificate) error {
+		if len(unseen) > 0 && linked.Header.ComputeHash() == unseen[0] {
+			unseen = unseen[1:]
+		}
+		if certificateCount++; certificateCount > maxLinkCertificateCount {
+			return fmt.Errorf("%w: the bundle of batch %d has over %d certificates", client.ErrInvalidAnswer, ancestor.Batch, maxLinkCertificateCount)
+		}
+		return nil
+	}}
+	request := document.ExportRequest{FromBatch: ancestor.Batch, ToBatch: ancestor.Batch, CheckpointBatch: descendant.Batch}
+	if err := client.DownloadBundle(ctx, s.client.HTTPClient.Transport, s.nodeURL, request, visitor.ReadBundle); err != nil || len(unseen) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: the bundle of batch %d lacks headerHash=%s", client.ErrInvalidAnswer, ancestor.Batch, unseen[0])
 }
 
 // checkLoadedTerm fails if the handovers of staged end the term of loadedHeader before it.

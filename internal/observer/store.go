@@ -52,10 +52,10 @@ type store struct {
 	loadedHeader *protocol.Header
 	// loadedHashes holds the hashes in the file handoverHashFileName at the start.
 	loadedHashes []byte
-	// minSetNumber is the greater of the number in Config.SetNumberDirectory and the count of loadedHashes.
+	// pinnedSetNumber is the number in Config.SetNumberDirectory, and minSetNumber the greater of that and the count of loadedHashes.
 	// checkPinnedHandover refuses every other handover of the former number, and is nil without one.
-	minSetNumber        uint32
-	checkPinnedHandover func([]*protocol.Handover) error
+	pinnedSetNumber, minSetNumber uint32
+	checkPinnedHandover           func([]*protocol.Handover) error
 	// refusesHandovers is set by importHandovers if no source served the lost handovers for the comparison.
 	refusesHandovers bool
 
@@ -96,7 +96,7 @@ func (s *store) loadFiles(setNumberDirectory string) (err error) {
 		return err
 	}
 	if setNumberDirectory != "" {
-		if s.minSetNumber, err = s.handovers.LoadSetNumber(setNumberDirectory); err != nil {
+		if s.pinnedSetNumber, err = s.handovers.LoadSetNumber(setNumberDirectory); err != nil {
 			return err
 		}
 		s.checkPinnedHandover = s.trust.Hooks.CheckHandovers
@@ -114,7 +114,7 @@ func (s *store) loadFiles(setNumberDirectory string) (err error) {
 	s.accused = accused.NewTable(s.trust, s.feed)
 	s.loadLatest()
 	s.loadHandoverHashes()
-	s.minSetNumber = max(s.minSetNumber, uint32(s.savedHashCount))
+	s.minSetNumber = max(s.pinnedSetNumber, uint32(s.savedHashCount))
 	s.trust.Hooks.CheckHandovers = s.refuseUnstagedHandovers
 	return nil
 }
