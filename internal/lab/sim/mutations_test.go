@@ -121,7 +121,7 @@ var mutations = []mutation{
 
 	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{fencePath, "\thorizon.Round++\n", ""}),
 	newDirectedMutation("horizon_quorum", "TestLostLogSignsOnlyAboveEarlierRounds",
-		substitution{fencePath, "counts.pastWitnessCount >= f.GetWitnessThreshold()", "counts.pastWitnessCount >= 1"}, disableCondition(fencePath, "len(f.replies)+1 < f.state.Verifier.QuorumSize")),
+		substitution{fencePath, "counts.pastWitnessCount >= f.GetWitnessThreshold()", "counts.pastCount >= 1"}, disableCondition(fencePath, "len(f.replies)+1 < f.state.Verifier.QuorumSize")),
 	newDirectedMutation("rollback_witnesses", "TestRestoredMemberWaitsForWitnessOfLostBatches", substitution{recoveryPath, " && !r.IsAwaitingWitnesses()", ""}),
 	newMutation("horizon_catch_up", "", "disk_replacement,selective_loss",
 		substitution{fencePath, "stored.lowestRound <= f.state.Round", "true"}, substitution{fencePath, " && stored.Round <= f.state.Round", ""}),

@@ -50,7 +50,11 @@ func TestRestoredMemberWaitsForWitnessOfLostBatches(t *testing.T) {
 				restore()
 			}
 			removeFilter()
-			s.runFor(20 * time.Second)
+			past := &s.oracle.histories[target.id]
+			statementCount := past.countStatements()
+			if s.runFor(20 * time.Second); past.countStatements() != statementCount {
+				s.reportViolation(PropertyHorizon, "member=%d signed with only q-1 replies", target.id)
+			}
 			requireNoViolation(t, s)
 			require.Equal(t, consensus.ReasonVoteLogUnconfirmed, target.processes[0].status.Reason)
 			s.healCluster()
