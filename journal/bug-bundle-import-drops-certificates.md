@@ -8,9 +8,13 @@ Found by a model testing the restore procedures.
 
 **Fix.** Every certificate up to the checkpoint is stored, also after a gap, so that no node continues below it. A proof is stored without the latest handover if a stored header convicts its accused.
 
-**Certificates after the checkpoint** are stored under the rule of an import from nodes: only if no later member set is known. The first attempt refused them with exit status 1,
-because retired keys could append them to a genuine bundle. But most exports end up to 8 batches after their checkpoint, so that failed the documented restore.
-A backup with an outdated `member.set` is exposed to such keys here as it is at its start.
+**Certificates after the checkpoint** took three attempts.
+
+1. Refusing them with exit status 1, because retired keys could append them to a genuine bundle. Most exports end up to 8 batches after their checkpoint, so that failed the documented restore.
+2. Storing them unless a later member set is known. A model testing the fix found that this dropped the very handover that `member.set` pins, and that any old bundle was open to leaked keys.
+3. Storing them only if the bundle reaches the latest known set and is under a day old, the time for which retired keys count anyway. An older one gets the refusal of attempt 1.
+
+A quorum of keys that retires and leaks within that day can still append batches for a node with an outdated `member.set`, as it can mislead that node's start.
 
 **Tests.** `observer.TestBundleImportKeepsEveryAuthenticCertificate`, `TestBundleImportKeepsProofOfConvictionBeforeBackup`.
 

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/archive"
 )
 
@@ -55,8 +57,9 @@ func (s *store) importBundle(ctx context.Context, readBundle BundleReader, check
 	if err := cmp.Or(s.addAuditedHandovers(audited, lastBatch), s.archive.VerifyAllRecords(ctx)); err != nil {
 		return err
 	}
-	// The batches after the checkpoint rest on signatures. As from a node, they count only if their keys are not known to be retired.
-	if !s.hasLostHandover() && !isLongerChain(s.trust, audited) {
+	// The batches after the checkpoint rest on signatures. They count only if their keys are not known to be retired, and cannot have expired.
+	mayBeCurrent := !s.lacksKnownHandover(audited) && !isLongerChain(s.trust, audited)
+	if lastTime, err := document.ParseTime(report.LastTime); err == nil && mayBeCurrent && time.Since(time.UnixMilli(lastTime)) <= protocol.RetentionTime {
 		lastBatch = report.LatestBatch
 		if err := s.addAuditedHandovers(audited, lastBatch); err != nil {
 			return err
@@ -81,6 +84,11 @@ func (s *store) importBundle(ctx context.Context, readBundle BundleReader, check
 	s.loadLatest()
 	for _, proof := range proofs {
 		s.addProof(proof)
+	}
+	// If those batches are genuine, a network that resumes without them voids final seals.
+	if err == nil && mayBeCurrent && report.LatestBatch > s.getLatestBatch() {
+		return fmt.Errorf("%w: the batches up to the checkpoint's, %d, are stored, but the bundle continues to batch %d; unless running peers have those batches, confirm its header hash %s with a source that you trust, and pass that as the checkpoint",
+			ErrIncomplete, report.CheckpointBatch, report.LatestBatch, report.LatestHeaderHash)
 	}
 	return err
 }

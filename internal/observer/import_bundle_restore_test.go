@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,30 +30,37 @@ func exportBundle(t *testing.T, source audit.Source, request document.ExportRequ
 
 func TestBundleImportKeepsEveryAuthenticCertificate(t *testing.T) {
 	t.Parallel()
-	network := newNetwork()
-	chain, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
-	chain = append(chain, next.BuildChain(4, nil)...)
-	source := audit.Source{History: startSource(t, network, chain).Archive, Handovers: network.Trust.ListHandovers()}
+	const recent, old = time.Hour, protocol.RetentionTime + time.Hour
 	for name, test := range map[string]struct {
 		lastBatch, checkpointBatch uint64
+		age                        time.Duration
 		hasLaterBackup             bool
 		expected                   observer.ImportResult
 		expectedErr                error
 	}{
-		"up to the checkpoint":      {10, 18, false, observer.ImportResult{LatestBatch: 18}, nil},
-		"after the checkpoint":      {10, 12, false, observer.ImportResult{LatestBatch: 18}, nil},
-		"across a handover":         {epochLength - 4, epochLength - 2, false, observer.ImportResult{LatestBatch: epochLength + 4}, nil},
-		"signed by retired keys":    {10, 12, true, observer.ImportResult{LatestBatch: 12}, nil},
-		"with a distant checkpoint": {10, 60, false, observer.ImportResult{LatestBatch: 60, MissingBatchCount: 10}, observer.ErrIncomplete},
+		"up to the checkpoint":      {10, 18, old, false, observer.ImportResult{LatestBatch: 18}, nil},
+		"after a recent checkpoint": {10, 12, recent, false, observer.ImportResult{LatestBatch: 18}, nil},
+		"after an old checkpoint":   {10, 12, old, false, observer.ImportResult{LatestBatch: 12}, observer.ErrIncomplete},
+		"across a handover":         {epochLength - 4, epochLength - 2, recent, false, observer.ImportResult{LatestBatch: epochLength + 4}, nil},
+		"across a pinned handover":  {epochLength - 4, epochLength - 2, recent, true, observer.ImportResult{LatestBatch: epochLength + 4}, nil},
+		"signed by retired keys":    {10, 12, recent, true, observer.ImportResult{LatestBatch: 12}, nil},
+		"with a distant checkpoint": {10, 60, recent, false, observer.ImportResult{LatestBatch: 60, MissingBatchCount: 10}, observer.ErrIncomplete},
 	} {
-		bundle := exportBundle(t, source, document.ExportRequest{ToBatch: test.lastBatch, CheckpointBatch: test.checkpointBatch})
-		configuration := newConfig(t, apitest.BuildGenesis(network))
-		if test.hasLaterBackup {
-			configuration.SetNumberDirectory = writeSetNumber(t, network, 1)
-		}
-		result, err := observer.ImportBundle(t.Context(), configuration, bundle, chain[test.checkpointBatch-1].Header.ComputeHash())
-		require.Equal(t, test.expected, result, name)
-		require.ErrorIs(t, err, test.expectedErr, name)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, setTime := newNetwork(), backdateHeaders(test.age)
+			chain, next := network.HandOver(testnet.Edit{Rotating: allMembers}, setTime)
+			chain = append(chain, next.BuildChain(4, setTime)...)
+			source := audit.Source{History: startSource(t, network, chain).Archive, Handovers: network.Trust.ListHandovers()}
+			bundle := exportBundle(t, source, document.ExportRequest{ToBatch: test.lastBatch, CheckpointBatch: test.checkpointBatch})
+			configuration := newConfig(t, apitest.BuildGenesis(network))
+			if test.hasLaterBackup {
+				configuration.SetNumberDirectory = writeSetNumber(t, network, 1)
+			}
+			result, err := observer.ImportBundle(t.Context(), configuration, bundle, chain[test.checkpointBatch-1].Header.ComputeHash())
+			require.Equal(t, test.expected, result)
+			require.ErrorIs(t, err, test.expectedErr)
+		})
 	}
 }
 

@@ -103,6 +103,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		tasks.Go(func() { tracker.RunTasks(ctx) })
+		tasks.Go(func() { destination.watchFreshness(ctx, tracker) })
 		tasks.Go(func() { destination.runSyncs(ctx) })
 		tasks.Go(func() {
 			fetchHandovers(ctx, sources)
@@ -137,9 +138,7 @@ func (s *store) computeStatus(state freshness.State) api.NodeStatus {
 	if latest := s.latest.Load(); latest != nil {
 		status.Batch, status.Round = latest.Header.Batch, latest.VoteRound+1
 	}
-	if state.IsStale && !s.hasCaughtUp.Load() {
-		status.IsCatchingUp, status.MayLackDeliveredBatch = true, true
-	}
+	status.IsCatchingUp, status.MayLackDeliveredBatch = state.IsStale && !s.hasFetchedLatest.Load(), !s.wasCurrent.Load()
 	switch {
 	case s.isForked.Load():
 		status.State, status.Reason, status.IsForked = document.StateHalted, reasonFork, true

@@ -132,26 +132,3 @@ func TestRelayPassesOnRaisedWait(t *testing.T) {
 		}
 	})
 }
-
-func TestObserverIsCatchingUpUntilSourceHasAnswered(t *testing.T) {
-	t.Parallel()
-	network := newNetwork()
-	source := startSource(t, network, network.BuildChain(5, nil))
-	var isSilent atomic.Bool
-	isSilent.Store(true)
-	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return isSilent.Load() })))
-	waitUntil(t, func(t *assert.CollectT) {
-		status, err := running.GetStatus(context.Background())
-		require.NoError(t, err)
-		require.Equal(t, document.StateStalled, status.State)
-	})
-	fetchStatusCode := func(t require.TestingT) int {
-		response, err := http.Get(running.url + "/v1/batches/6?allow_stale=true")
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		return response.StatusCode
-	}
-	require.Equal(t, http.StatusServiceUnavailable, fetchStatusCode(t))
-	isSilent.Store(false)
-	waitUntil(t, func(t *assert.CollectT) { require.Equal(t, http.StatusNotFound, fetchStatusCode(t)) })
-}

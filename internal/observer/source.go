@@ -143,8 +143,8 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		}
 	}
 	batchErr := s.fetchHighestBatch(ctx, min(status.Batch, archive.MaxBatch))
-	if batchErr == nil && status.Batch >= s.store.getLatestBatch() && (status.Batch > 0 || status.State != document.StateRecovering) {
-		s.store.noteCaughtUp()
+	if batchErr == nil && !s.store.hasFetchedLatest.Swap(true) {
+		s.store.feed.NotifyArchiveChanged()
 	}
 	s.fetchMissingHandover(ctx)
 	survey, err := s.client.SurveyEvidence(ctx)

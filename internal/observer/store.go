@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/feed/accused"
+	"laketon.example/laketon/internal/freshness"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/evidencelog"
@@ -44,8 +45,8 @@ type store struct {
 	reportFailure func(error)
 	latest        atomic.Pointer[protocol.LeaderCertificate]
 	isForked      atomic.Bool
-	// hasCaughtUp means that this process has stored the latest batch of a source.
-	hasCaughtUp atomic.Bool
+	// hasFetchedLatest means that this process has stored the latest batch of a source, and wasCurrent that it has been current.
+	hasFetchedLatest, wasCurrent atomic.Bool
 	// missingProofCount counts the convictions up to latest that no stored proof supports.
 	missingProofCount atomic.Uint64
 	// loadedHeader is the latest header on disk before any source has supplied one, or nil.
@@ -144,10 +145,14 @@ func (s *store) countMissing() uint64 {
 	return count
 }
 
-func (s *store) noteCaughtUp() {
-	if !s.hasCaughtUp.Swap(true) {
-		s.feed.NotifyArchiveChanged()
+// watchFreshness returns once it has set wasCurrent, or when ctx ends.
+func (s *store) watchFreshness(ctx context.Context, tracker *freshness.Tracker) {
+	for changed := s.feed.GetSnapshot().Changed; tracker.GetState().IsStale; changed = s.feed.GetSnapshot().Changed {
+		if !channels.WaitForSignal(ctx, changed) {
+			return
+		}
 	}
+	s.wasCurrent.Store(true)
 }
 
 func (s *store) getParameters() protocol.Parameters {

@@ -1,0 +1,65 @@
+package observer_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+func (running *runningObserver) fetchAnswer(t require.TestingT, path string) string {
+	response, err := http.Get(running.url + path)
+	require.NoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return string(body)
+}
+
+func (running *runningObserver) waitForStall(t *testing.T, batch uint64) {
+	waitUntil(t, func(t *assert.CollectT) {
+		status, err := running.GetStatus(context.Background())
+		require.NoError(t, err)
+		require.Equal(t, []any{document.StateStalled, batch}, []any{status.State, status.Batch})
+	})
+}
+
+func TestObserverIsCatchingUpUntilSourceHasAnswered(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	source := startSource(t, network, network.BuildChain(5, nil))
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return true })))
+	// After four periods the observer is idle, which alone would end its catch-up.
+	running.waitForStall(t, 0)
+	time.Sleep(2500 * time.Millisecond)
+	require.Contains(t, running.fetchAnswer(t, "/v1/time?nonce=00"), "catching-up")
+}
+
+func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {
+	t.Parallel()
+	network, times := newNetwork(), []int64{time.Now().Add(-time.Hour).UnixMilli()}
+	buildChain := func() []*protocol.LeaderCertificate {
+		return network.BuildChain(len(times), func(header *protocol.Header) { header.TimeUnixMillis = times[header.Batch-1] })
+	}
+	source := startSource(t, network, buildChain())
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), source.URL))
+	running.waitForStall(t, 1)
+	require.Contains(t, running.fetchAnswer(t, "/v1/batches/9999?allow_stale=true"), "catching-up", "the source may lag")
+	for !strings.Contains(running.fetchAnswer(t, "/v1/batches/9999"), "batch-not-found") {
+		require.Less(t, len(times), epochLength)
+		times = append(times, time.Now().UnixMilli())
+		source.PublishCertificates(buildChain()[len(times)-1])
+		time.Sleep(500 * time.Millisecond)
+	}
+	running.waitForStall(t, uint64(len(times)))
+	require.Contains(t, running.fetchAnswer(t, "/v1/batches/9999?allow_stale=true"), "batch-not-found")
+}
