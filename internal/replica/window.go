@@ -8,8 +8,9 @@ import (
 
 const (
 	minWindowSize = 2
-	// minBatchesPerPeriod is a floor on the rate, of about 0.4 Mbit/s by default. On a long path, jitter looks like transfer time.
-	minBatchesPerPeriod = 40
+	// minBatchesPerPeriod is a floor on the rate, of about 0.8 Mbit/s by default, up to maxFloorSize batches in a request.
+	// On a long path, jitter and the round trips of TCP's slow start look like transfer time.
+	minBatchesPerPeriod, maxFloorSize = 80, 32
 	// lateResponseCount consecutive responses above the target shrink the window. Jitter rarely delays them all.
 	lateResponseCount = 3
 	// minTargetTransferTime keeps the scheduler's noise from shrinking the window at short periods.
@@ -35,7 +36,7 @@ func computeTargetTransferTime(period time.Duration) time.Duration {
 	return max(period/16, minTargetTransferTime)
 }
 
-// recordResponse changes the window by at most a factor of 2, so that the honest majority of the responses outweighs deliberately late ones.
+// recordResponse changes the window by at most a factor of 2 above its floor, so that the honest majority of the responses outweighs deliberately late ones.
 func (window *transferWindow) recordResponse(period, roundTrip, transferTime time.Duration, batchCount int) {
 	// A Byzantine peer can inflate its round trip, so its effects are bounded.
 	target := max(computeTargetTransferTime(period), min(roundTrip/4, period/8))
@@ -44,9 +45,9 @@ func (window *transferWindow) recordResponse(period, roundTrip, transferTime tim
 		window.lateCount = 0
 	}
 	if window.lateCount >= lateResponseCount || factor >= 1 && batchCount >= window.size {
-		minSize := max(minWindowSize, min(int(minBatchesPerPeriod*roundTrip/period), urgentBatchCount))
-		window.size = min(max(int(float64(window.size)*max(factor, 0.5)), minSize), wire.MaxHistoryBatchCount)
+		window.size = min(int(float64(window.size)*max(factor, 0.5)), wire.MaxHistoryBatchCount)
 	}
+	window.size = max(window.size, minWindowSize, min(int(minBatchesPerPeriod*roundTrip/period), maxFloorSize))
 	window.transferTime, window.timeoutCount = min(transferTime, 2*max(window.transferTime, target)), 0
 }
 
