@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/backoff"
@@ -89,6 +90,7 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 		nextBatch:    options.FromBatch,
 		decoders:     map[string]eventDecoder{},
 	}
+	state.sharedNextBatch.Store(options.FromBatch)
 	for name, newDecoder := range eventKinds {
 		state.decoders[name] = newDecoder()
 	}
@@ -145,6 +147,8 @@ type watchState struct {
 
 	// nextBatch is 0 while any batch is acceptable.
 	nextBatch uint64
+	// sharedNextBatch is nextBatch for the goroutines that poll.
+	sharedNextBatch atomic.Uint64
 	// parent is the last certificate delivered, or nil.
 	parent *document.Certificate
 	// backlog holds the results for the next certificate events of the current group, as far as they are verified.
@@ -200,6 +204,7 @@ func (state *watchState) deliverCertificate(ctx context.Context, nodeURL string,
 		return state.fatalErr
 	}
 	state.parent, state.nextBatch = certificate, certificate.Batch+1
+	state.sharedNextBatch.Store(state.nextBatch)
 	state.client.recordPace(state.paceMeter.measurePace(certificate))
 	for _, round := range document.ListLeaderlessRounds(certificate) {
 		if err := state.deliverEvent(Event{Leaderless: round, ReceivedAt: receivedAt}); err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -92,6 +93,10 @@ func (attempt *watchAttempt) pollLatestBatch(ctx context.Context, nodeIndex int)
 	for pollAt := time.Now(); sleepUntil(ctx, pollAt) == nil; {
 		pollAt = time.Now().Add(client.computeTimeout(attempt.stallTimeout) / outagePollCount)
 		certificate, err := exchangeDocument(startNodeWait(ctx), client, call, document.VerifyCertificate)
+		// A node that has restarted in the outage names no latest batch, but serves those that it holds.
+		if nextBatch := attempt.sharedNextBatch.Load(); nextBatch > 0 && !call.closesConnection && errors.As(err, new(*document.Problem)) {
+			certificate, err = fetchDocument(startNodeWait(ctx), client, fmt.Sprint(nodeURL, "/v1/batches/", nextBatch), document.VerifyCertificate)
+		}
 		if err != nil {
 			continue
 		}

@@ -185,21 +185,24 @@ func TestWatchReachesNodeBetweenStaleAndSilentOnes(t *testing.T) {
 	})
 }
 
+// The partner answers only one request: it is stale, or it has restarted and names no latest batch.
 func TestWatchTakesLaterBatchFromStalePartner(t *testing.T) {
 	certificates := renderChain(t, 1)
-	synctest.Test(t, func(t *testing.T) {
-		traceWatch(t, scriptedTransport{func(request *http.Request) (int, []byte) {
-			if request.Host == "second.invalid" && request.URL.Query().Get("allow_stale") == "true" {
-				return http.StatusOK, document.Encode(certificates[0])
-			}
-			return refuseAsStale(request)
-		}, func(request *http.Request, sendEvent func(string, any)) {
-			if request.Host == "second.invalid" {
-				sendEvent(document.EventCertificate, certificates[0])
-			}
-			keepStale(request, sendEvent)
-		}}, 1)
-	})
+	for _, answeredURI := range []string{"/v1/batches/latest?allow_stale=true", "/v1/batches/1"} {
+		synctest.Test(t, func(t *testing.T) {
+			traceWatch(t, scriptedTransport{func(request *http.Request) (int, []byte) {
+				if request.Host == "second.invalid" && request.URL.RequestURI() == answeredURI {
+					return http.StatusOK, document.Encode(certificates[0])
+				}
+				return refuseAsStale(request)
+			}, func(request *http.Request, sendEvent func(string, any)) {
+				if request.Host == "second.invalid" {
+					sendEvent(document.EventCertificate, certificates[0])
+				}
+				keepStale(request, sendEvent)
+			}}, 1)
+		})
+	}
 }
 
 // The only URL is a load balancer, which routes every request after the first stream to a current node.

@@ -5,7 +5,7 @@ import { type Mock, test, type TestContext } from 'node:test';
 import { setFlagsFromString } from 'node:v8';
 import { runInNewContext } from 'node:vm';
 import { PaceMeter } from '../src/client/clock.js';
-import { TimeoutError } from '../src/client/errors.js';
+import { ProblemError, TimeoutError } from '../src/client/errors.js';
 import { NodePool } from '../src/client/node-pool.js';
 import { Deadline, type NodeSession } from '../src/client/node.js';
 import { watchBatches } from '../src/client/watch.js';
@@ -186,7 +186,11 @@ async function watchStaleNode(context: TestContext, urls: [string, ...string[]],
   const pool = new NodePool(store, urls, {});
   const network = simulateNetwork(context, pool, 0, () => Infinity);
   context.mock.method(pool, 'recordSeenBatch', () => {});
-  context.mock.method(pool, 'fetchLatestBatch', async ({ remote }: NodeSession, query = '') => ({ batch: presentsBatch(remote.url, query) ? 2 : 0 }));
+  context.mock.method(pool, 'fetchLatestBatch', async ({ remote }: NodeSession, query = '') => {
+    if (!presentsBatch(remote.url, query)) throw new ProblemError(503, 'catching-up', '');
+    return { batch: 2 };
+  });
+  context.mock.method(pool, 'fetchDocument', async ({ remote }: NodeSession, _: string, path: string) => ({ document: { batch: Number(presentsBatch(remote.url, path)) } }));
   (fetch as Mock<typeof fetch>).mock.mockImplementation(async (input) => new Response(new ReadableStream({
     start(controller) {
       const url = String(input);
@@ -207,6 +211,9 @@ test('a watch reaches the node between a stale and a silent one', (context) =>
 test('a watch takes a later batch from a stale partner', (context) =>
   watchStaleNode(context, [OWN_URL, 'http://second.invalid'], (url) => url.includes('second'), (_, query) => query === '?allow_stale=true'));
 
+test('a watch takes the next batch from a partner that names no latest one', (context) =>
+  watchStaleNode(context, [OWN_URL, 'http://second.invalid'], (url) => url.includes('second'), (_, path) => path === '/v1/batches/1'));
+
 test('a watch follows a load balancer from a stale node', (context) => {
   let streamCount = 0;
   return watchStaleNode(context, [OWN_URL], () => ++streamCount > 1, () => true);
@@ -222,9 +229,9 @@ test('a pace is the median interval, so one outage does not lower it', () => {
 test('a released deadline leaves no listener on its parent, also after a collection', async () => {
   setFlagsFromString('--expose-gc');
   const { signal } = new AbortController();
-  const deadline = new Deadline(signal);
+  const deadlines = Array.from({ length: 5 }, () => new Deadline(signal));
   await new Promise(setImmediate);
   runInNewContext('gc')();
-  deadline.releaseResources();
+  for (const deadline of deadlines) deadline.releaseResources();
   assert.equal(getEventListeners(signal, 'abort').length, 0);
 });

@@ -2,7 +2,7 @@
 // stall timeout, and the nodes are polled. The report is unsigned, so it never reduces the lag:
 // only certificates that bring the lag below the stall timeout end the outage.
 
-import { InvalidAnswerError, TimeoutError } from './errors.js';
+import { InvalidAnswerError, ProblemError, TimeoutError } from './errors.js';
 import type { NodePool } from './node-pool.js';
 import { Deadline, NodeSession, parseUnverified, type RemoteNode, sleepFor } from './node.js';
 
@@ -44,8 +44,8 @@ export function parseLeaderlessClaim(content: Uint8Array): LeaderlessClaim | und
   return { round, reason };
 }
 
-/** Polls every node until the result is released, and aborts attempt once one has a batch that isUndelivered accepts. */
-export function startOutagePolls(pool: NodePool, staleNode: RemoteNode, stallTimeoutMillis: number, isUndelivered: (batch: number) => boolean, attempt: Deadline): Deadline {
+/** Polls every node until the result is released, and aborts attempt once one has the batch that getNextBatch returns, or a later one. */
+export function startOutagePolls(pool: NodePool, staleNode: RemoteNode, stallTimeoutMillis: number, getNextBatch: () => number | undefined, attempt: Deadline): Deadline {
   const polls = new Deadline(attempt.signal);
   const pollNode = async (node: RemoteNode) => {
     while (!polls.signal.aborted) {
@@ -53,8 +53,12 @@ export function startOutagePolls(pool: NodePool, staleNode: RemoteNode, stallTim
       // a new connection to another node. If it is the same one, its stream is about to deliver the latest batch.
       const [session, isSelected] = [new NodeSession(node, polls.signal), node === staleNode];
       const batch = await pool.fetchLatestBatch(session, isSelected ? '' : '?allow_stale=true', { closesConnection: isSelected })
-        .then((latest) => latest.batch - Number(isSelected), () => undefined);
-      if (batch !== undefined && !polls.signal.aborted && isUndelivered(batch)) attempt.abortWithReason(new LaterBatchError(node, batch));
+        .then((latest) => latest.batch - Number(isSelected), async (error) => {
+          // A node that has restarted in the outage names no latest batch, but serves those that it holds.
+          if (isSelected || !(error instanceof ProblemError) || getNextBatch() === undefined) return undefined;
+          return (await pool.fetchDocument(session, 'certificate', `/v1/batches/${getNextBatch()}`)).document.batch;
+        }).catch(() => undefined);
+      if (batch !== undefined && !polls.signal.aborted && batch >= (getNextBatch() ?? 0)) attempt.abortWithReason(new LaterBatchError(node, batch));
       await sleepFor(stallTimeoutMillis / POLL_COUNT, polls.signal).catch(() => undefined);
     }
   };

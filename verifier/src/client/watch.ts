@@ -201,7 +201,7 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
 
   const acceptStatus = (status: StreamStatus): void => {
     isSelectedStale = !status.current;
-    if (isSelectedStale) outagePolls ??= startOutagePolls(pool, node, computeTimeout(), (batch) => batch >= (position.nextBatch ?? 0), deadline);
+    if (isSelectedStale) outagePolls ??= startOutagePolls(pool, node, computeTimeout(), () => position.nextBatch, deadline);
     reportStatus(position, options, status);
   };
 
