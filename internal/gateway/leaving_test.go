@@ -117,6 +117,27 @@ func TestFirmRemovedWhileDownLearnsOutcomeOfEachEntry(t *testing.T) {
 	})
 }
 
+func TestFormerMemberLearnsOutcomesFromBackupBeforeRestart(t *testing.T) {
+	const handoverBatch = 24
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch / 2 }
+	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
+	runCluster(t, clusterOptions{memberCount: 5, edits: edits, editParameters: editParameters}, func(c *cluster) {
+		leaver := c.firms[4]
+		leaver.lastNodeBatch = handoverBatch
+		c.startAndWait(c.firms...)
+		require.Empty(c, leaver.postNewEntries(1, 1))
+		backup := leaver.copyDisk()
+		leaver.stopGateway()
+		c.startAndWait(leaver)
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch+2))
+		leaver.stopGateway()
+		leaver.config.DataDirectory = backup
+		leaver.startGateway()
+		c.waitUntil("the member has left", func() bool { return leaver.getStatus().State == document.GatewayLeft })
+		require.Equal(c, []string{document.EntryFinal}, leaver.listEntryStatuses())
+	})
+}
+
 func (f *firm) listEntryStatuses() (statuses []string) {
 	for _, posted := range f.acknowledged {
 		var state document.EntryState

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
+	"math"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/chain"
@@ -18,6 +19,8 @@ const (
 	refreshPeriodCount = 4
 	// stuckSealCount is the number of seals, while its stream stands still, after which a superseded gateway no longer holds back its successor.
 	stuckSealCount = 32
+	// renewalBatchCount is the number of batches in which an earlier gateway can renew an expired record, once the node signs.
+	renewalBatchCount = 8
 )
 
 // recordState belongs to renewRecords.
@@ -26,15 +29,18 @@ type recordState struct {
 	isResuming bool
 	// missedSealCount counts the headers with a seal since the stream reached appliedBatch.
 	appliedBatch, missedSealCount uint64
-	// awaitedAddress is that of the earlier gateway whose entries this one waits for, or "".
-	awaitedAddress string
+	// awaited is the last record of the earlier gateway whose entries this one waits for, or nil.
+	awaited *peer.Record
+	// signatureCount is that of the node when awaited expired, and expiredBatchCount counts the batches since the next signature.
+	signatureCount, expiredBatchCount uint64
 }
 
 // signIdentity returns an identity with this process's record for batch, signed by the node.
-// Its TLS key is new unless it only extends a record of this process, so a start or a rotation revokes every copy of the identity file.
+// A rotation or another address gives it a new TLS key, which revokes every copy of the identity file. A restart keeps the key,
+// because a former member cannot sign for the one in its backup.
 func (gateway *gateway) signIdentity(ctx context.Context, batch *chain.Batch, role peer.Role) (renewed *identity, err error) {
 	renewed = new(*gateway.identity)
-	if previous := renewed.record; role == peer.RoleActive || previous.ProcessID != gateway.processID || gateway.hasRotatedSince(previous, batch) {
+	if previous := renewed.record; previous == nil || previous.Address != gateway.config.PeerAddress || gateway.hasRotatedSince(previous, batch) {
 		_, _ = rand.Read(renewed.tlsSeed[:]) // It never fails.
 	}
 	record := &peer.Record{
@@ -67,8 +73,9 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 		gateway.trackProgress(state, batch)
 		active := gateway.Peers.FindOwnRecords().Active
 		needsRenewal := active.ProcessID == gateway.processID && batch.HasMember(gateway.Member) && gateway.hasRotatedSince(&active, batch)
-		isRefreshed := (needsRenewal || state.awaitedAddress != "") && gateway.refreshRecords(ctx)
+		isRefreshed := (needsRenewal || state.awaited != nil) && gateway.refreshRecords(ctx)
 		records, batch := gateway.Peers.FindOwnRecords(), gateway.Chain.GetLatest()
+		gateway.trackEarlierGateway(state, records)
 		// A record before the fence may be that of a process that has stopped.
 		switch fenceBatch := gateway.FenceBatch.Load(); {
 		case gateway.IsSuperseded.Load() && !state.isResuming:
@@ -85,7 +92,7 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 	}
 }
 
-// trackProgress updates state for the latest batch, and logs what delays the member's entries or lets them be overtaken.
+// trackProgress updates state for the latest batch, and logs when this gateway's entries can be overtaken.
 func (gateway *gateway) trackProgress(state *recordState, latest *chain.Batch) {
 	if appliedBatch := gateway.Batches.GetAppliedBatch(); appliedBatch != state.appliedBatch {
 		state.appliedBatch, state.missedSealCount = appliedBatch, 0
@@ -94,13 +101,28 @@ func (gateway *gateway) trackProgress(state *recordState, latest *chain.Batch) {
 			gateway.Logger.Error("this superseded gateway cannot read the stream, so later entries can overtake its pending ones", "applied_batch", appliedBatch)
 		}
 	}
-	earlier := gateway.Peers.FindEarlierDrainingGateway()
-	if earlier == nil {
-		state.awaitedAddress = ""
-	} else if earlier.Address != state.awaitedAddress {
-		state.awaitedAddress = earlier.Address
-		gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", earlier.Address)
+}
+
+// trackEarlierGateway updates AwaitsEarlierEntries. A record also expires while the node is down, so that alone does not show that its gateway has stopped.
+func (gateway *gateway) trackEarlierGateway(state *recordState, records peer.OwnRecords) {
+	switch earlier, signatureCount := gateway.Peers.FindEarlierDrainingGateway(), gateway.Signing.CountSignatures(); {
+	case earlier != nil:
+		if state.awaited == nil || state.awaited.Address != earlier.Address {
+			gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", earlier.Address)
+		}
+		state.awaited, state.signatureCount, state.expiredBatchCount = earlier, math.MaxUint64, 0
+	case state.awaited == nil:
+	case records.FindSecondary(state.awaited.ProcessID) != nil || records.Active.Address == state.awaited.Address:
+		state.awaited = nil
+	case signatureCount <= state.signatureCount:
+		state.signatureCount = signatureCount
+	default:
+		if state.expiredBatchCount++; state.expiredBatchCount == renewalBatchCount {
+			gateway.Logger.Warn("an earlier gateway has stopped reporting, so new entries can overtake its pending ones", "earlier_peer_address", state.awaited.Address)
+			state.awaited = nil
+		}
 	}
+	gateway.AwaitsEarlierEntries.Store(state.awaited != nil)
 }
 
 func (gateway *gateway) refreshRecords(ctx context.Context) bool {

@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-func TestRestartAndRotationRevokeCopyOfIdentity(t *testing.T) {
+func TestNewIdentityAndRotationRevokeCopyOfIdentity(t *testing.T) {
 	const handoverBatch = 30
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
 	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}, editParameters: editParameters}, func(c *cluster) {
@@ -18,7 +20,11 @@ func TestRestartAndRotationRevokeCopyOfIdentity(t *testing.T) {
 		c.startAndWait(c.firms...)
 		batch := c.sealLargeBatch()
 		for _, revokeCopy := range []func(){
-			func() { owner.stopGateway(); c.startAndWait(owner) },
+			func() {
+				owner.stopGateway()
+				require.NoError(c, os.Remove(filepath.Join(owner.config.DataDirectory, "identity")))
+				c.startAndWait(owner)
+			},
 			func() { require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch+3)) },
 		} {
 			// The copy's node stays at an old batch, and so signs nothing.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
@@ -191,6 +192,26 @@ func TestRotationDuringDrainKeepsOrder(t *testing.T) {
 		time.Sleep(4 * period)
 		first.nodeDelay.Store(0)
 		require.NotZero(c, first.getStatus().PendingCount)
+		c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
+		require.Equal(c, append(expected, "later"), second.listFinalKeys(first.member))
+	})
+}
+
+func TestSigningOutageDuringDrainKeepsOrder(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		expected := slices.Concat(first.postBacklog("a"), first.postBacklog("b"))
+		c.startAndWait(second)
+		_, problem := second.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
+		require.Empty(c, problem)
+		const outageBatchCount = peer.SecondaryBatchCount + 4
+		first.refuseSignatures(outageBatchCount)
+		// The first gateway is the slower one when the node signs again.
+		first.nodeDelay.Store(int64(period / 2))
+		time.Sleep((outageBatchCount + 3) * period)
+		first.nodeDelay.Store(0)
 		c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
 		require.Equal(c, append(expected, "later"), second.listFinalKeys(first.member))
 	})

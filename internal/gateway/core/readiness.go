@@ -16,8 +16,8 @@ import (
 type SigningMonitor struct {
 	chain.Node
 
-	mutex     sync.Mutex
-	hasSigned bool
+	mutex          sync.Mutex
+	signatureCount uint64
 	// lastErr is nil after a signature. Otherwise every attempt from firstFailedAt to lastFailedAt has failed.
 	lastErr                     error
 	firstFailedAt, lastFailedAt time.Time
@@ -33,9 +33,18 @@ func (monitor *SigningMonitor) SignForGateway(ctx context.Context, kind protocol
 		if monitor.lastFailedAt = time.Now(); monitor.lastErr == nil {
 			monitor.firstFailedAt = monitor.lastFailedAt
 		}
-		monitor.lastErr, monitor.hasSigned = err, monitor.hasSigned || err == nil
+		if monitor.lastErr = err; err == nil {
+			monitor.signatureCount++
+		}
 	}
 	return signature, err
+}
+
+// CountSignatures returns the number of signatures that the node has made for this process.
+func (monitor *SigningMonitor) CountSignatures() uint64 {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return monitor.signatureCount
 }
 
 // checkSignatures returns nil if the node has signed for this process, and has not failed to for maxDuration since.
@@ -43,9 +52,9 @@ func (monitor *SigningMonitor) SignForGateway(ctx context.Context, kind protocol
 func (monitor *SigningMonitor) checkSignatures(maxDuration time.Duration) error {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if duration := monitor.lastFailedAt.Sub(monitor.firstFailedAt); monitor.lastErr != nil && (duration >= maxDuration || !monitor.hasSigned) {
+	if duration := monitor.lastFailedAt.Sub(monitor.firstFailedAt); monitor.lastErr != nil && (duration >= maxDuration || monitor.signatureCount == 0) {
 		return fmt.Errorf("the node has signed nothing for %s: %w", duration.Round(time.Second), monitor.lastErr)
-	} else if !monitor.hasSigned {
+	} else if monitor.signatureCount == 0 {
 		return errors.New("the node has signed nothing since the gateway's start")
 	}
 	return nil

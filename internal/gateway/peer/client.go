@@ -125,13 +125,13 @@ func (network *Network) CallMember(ctx context.Context, member protocol.MemberID
 }
 
 func (network *Network) callActiveGateway(ctx context.Context, member protocol.MemberID, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
-	if member == network.options.Member {
+	record, link := network.directory.findRecords(member).active, network.getLink(member)
+	// Only the active gateway leads, so a superseded one sends it the runs for their member's batches.
+	if member == network.options.Member && (route != PutRun || record == nil || record.Address == network.credential.Load().record.Address) {
 		request := &Request{Sender: member, Batch: batch, BodySize: len(body), body: bytes.NewReader(body)}
 		defer request.runReleases()
 		return network.handlers[route](ctx, request)
-	}
-	record, link := network.directory.findRecords(member).active, network.getLink(member)
-	if record == nil {
+	} else if record == nil {
 		return nil, fmt.Errorf("%w: member=%d has no known record", ErrUnreachable, member)
 	}
 	network.closeOutdated(link)
@@ -220,8 +220,8 @@ func readBody(body io.Reader, size, maxSize int) ([]byte, error) {
 func (network *Network) CountPeers() (peerCount int) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
-	for _, link := range network.links {
-		if link.outbound.Load() != nil {
+	for member, link := range network.links {
+		if member != network.options.Member && link.outbound.Load() != nil {
 			peerCount++
 		}
 	}

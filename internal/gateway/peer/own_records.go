@@ -68,7 +68,7 @@ func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
 	answered, requestCount := make(chan bool, len(set.Members)), 0
 	for index := range set.Members {
 		member := set.Members[index].ID
-		if link, active := network.getLink(member), network.directory.findRecords(member).active; active != nil && link.outbound.Load() != nil {
+		if link, active := network.getLink(member), network.directory.findRecords(member).active; member != network.options.Member && active != nil && link.outbound.Load() != nil {
 			requestCount++
 			go func() { answered <- network.exchangeRecords(ctx, link.transport, active.Address, nil) }()
 		}
