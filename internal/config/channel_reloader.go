@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 )
 
@@ -39,4 +40,12 @@ func (reloader *ChannelReloader) LoadTLSConfig(channel Channel, logger *slog.Log
 	}
 	reloader.lastErrorText = fmt.Sprint(err)
 	return channel.buildTLSConfig(*reloader.certificate, reloader.trusted, reloader.listed), nil
+}
+
+// ListTrustedCertificates returns the certificates that the last valid trusted file listed.
+func (reloader *ChannelReloader) ListTrustedCertificates() []*x509.Certificate {
+	reloader.mutex.Lock()
+	defer reloader.mutex.Unlock()
+	certificates, _ := x509.ParseCertificates(slices.Concat(reloader.listed...)) // Each was parsed before.
+	return certificates
 }

@@ -105,4 +105,9 @@ func (n *node) createSigningBackend() {
 		OpenMesh: n.openMesh, OpenStandbyPort: n.openStandbyPort, HandleLinkState: n.newRouter().HandleLinkState,
 	})
 	s.signing = s.failover
+	storedBatch := n.archive.GetLatestBatch()
+	n.signerClient.BuildReport.Store(new(func() remote.NodeReport {
+		snapshot := n.status.GetSnapshot()
+		return remote.NodeReport{IsStarted: true, LatestBatch: max(storedBatch, snapshot.Batch), HasDiskFault: snapshot.Delivery.IsSyncLate || snapshot.Delivery.IsSyncFailing}
+	}))
 }

@@ -36,6 +36,8 @@ type Client struct {
 	HandleChange func()
 	// HasLinks is set by the node while its peer links are open.
 	HasLinks atomic.Bool
+	// BuildReport is set by the node once it has opened its archive. The function must not block.
+	BuildReport atomic.Pointer[func() NodeReport]
 
 	status  atomic.Pointer[Status]
 	channel config.ChannelReloader
@@ -91,7 +93,11 @@ func (client *Client) exchangeHeartbeats(session *Session) error {
 	for isOpen := true; isOpen; isOpen = channels.WaitForDelay(session.Lifetime, heartbeatInterval) {
 		timeout.Reset(silenceTimeout)
 		sentAt := client.ReadWallClock()
-		result, err := session.performCall(&request{method: methodHeartbeat, hasLinks: client.HasLinks.Load()})
+		heartbeat := &request{method: methodHeartbeat, hasLinks: client.HasLinks.Load()}
+		if buildReport := client.BuildReport.Load(); buildReport != nil {
+			heartbeat.nodeReport = (*buildReport)()
+		}
+		result, err := session.performCall(heartbeat)
 		if timeout.Stop(); err != nil {
 			return err
 		}

@@ -36,6 +36,9 @@ const (
 type contender struct {
 	connectedAt, heardAt time.Time
 	hasLinks             bool
+	// diskChangedAt is when report last began or ended a disk fault.
+	report        NodeReport
+	diskChangedAt time.Time
 	// pendingCount counts the ordered calls without a response. It has been above 0 since pendingAt.
 	pendingCount int
 	pendingAt    time.Time
@@ -72,6 +75,8 @@ type lease struct {
 	partitionPassAt time.Time
 	// stallJitter extends the stall timeout after the first pass in a stall, so that the signers of several members do not alternate in step.
 	stallJitter time.Duration
+	// restoration is usually nil.
+	restoration *restoration
 }
 
 func (l *lease) removeContender(now time.Time, removed *contender) {
@@ -82,6 +87,9 @@ func (l *lease) removeContender(now time.Time, removed *contender) {
 }
 
 func (l *lease) setProgress(now time.Time, progress wire.Progress) {
+	if progress.Batch > l.progress.Batch {
+		l.restoration = nil
+	}
 	if progress != l.progress {
 		l.progress, l.progressAt, l.stallJitter = progress, now, 0
 		if progress.Batch >= l.shownBatch {
@@ -168,12 +176,15 @@ func (l *lease) findPassReason(now time.Time, candidate *contender, period time.
 	isNext := l.findNextStandby(now, false) == candidate
 	isHolderIsolated := l.findReach(l.holder) != nil && l.holder.reach.IsIsolated
 	switch {
+	case !l.restoration.admitsHolder(candidate.report, l.progress.Batch):
 	case l.holder == nil && (candidate.hasLinks || heldDuration >= reconnectDuration && !isLinkingAfterPartition):
 		return "no node holds it"
 	case l.holder == nil, isLinkingAfterPartition:
 	case isNext && min(unblockedDuration, now.Sub(l.holder.heardAt)) >= silenceTimeout:
 		return "the holder is silent"
 	case !hasHadTimeToLink:
+	case l.holder.hasLastingDiskState(now, true) && candidate.hasLastingDiskState(now, false):
+		return "the holder's disk keeps it from voting"
 	case isNext && l.shownBatch > l.progress.Batch && min(unblockedDuration, now.Sub(l.shownAt)) >= lagTimeout:
 		return reasonLag
 	case unblockedDuration >= silenceTimeout && l.isPartitionedFromQuorum(candidate):

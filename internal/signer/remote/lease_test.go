@@ -3,6 +3,7 @@ package remote
 import (
 	"crypto/x509"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,5 +120,37 @@ func TestStallPassesLeaseToSecondStandbyIfFirstLacksQuorum(t *testing.T) {
 		third.reach = &Reach{Progress: f.progress, HasQuorum: true}
 		require.Equal(t, expected, f.runUntilPass(time.Minute, &f.primary, &f.standby, third))
 		require.Same(t, third, f.holder)
+	}
+}
+
+func TestLeasePassesFromHolderWithHungDisk(t *testing.T) {
+	f := startLease(t)
+	f.primary.setReport(f.now, NodeReport{IsStarted: true, HasDiskFault: true})
+	f.standby.setReport(f.now, NodeReport{IsStarted: true, HasDiskFault: true})
+	require.Zero(t, f.runUntilPass(diskFaultTimeout+time.Second, &f.standby, &f.primary), "the standby's disk is no better")
+	f.standby.setReport(f.now, NodeReport{IsStarted: true})
+	require.Equal(t, diskFaultTimeout, f.runUntilPass(diskFaultTimeout, &f.standby, &f.primary))
+	require.Same(t, &f.standby, f.holder)
+}
+
+func TestRestoredSignerGrantsLeaseOnlyToNodeWithLatestHistory(t *testing.T) {
+	for _, importedBatch := range []uint64{0, 15} {
+		f, certificates := &leaseFixture{now: time.Unix(1, 0)}, []*x509.Certificate{{Raw: []byte("standby")}, {Raw: []byte("primary")}}
+		f.lease = lease{contenders: []*contender{&f.standby, &f.primary}, changedAt: f.now, restoration: &restoration{absentNodes: slices.Clone(certificates)}}
+		f.standby.report = NodeReport{IsStarted: true}
+		f.restoration.addReport(certificates[0], f.standby.report)
+		f.restoration.addReport(certificates[1], f.primary.report)
+		require.Zero(t, f.runUntilPass(time.Minute, &f.standby, &f.primary), "the primary has not opened its archive")
+
+		f.primary.report = NodeReport{IsStarted: true, LatestBatch: importedBatch}
+		f.restoration.addReport(certificates[1], f.primary.report)
+		require.Positive(t, f.runUntilPass(time.Second, &f.standby, &f.primary))
+		require.Equal(t, importedBatch > 0, f.holder == &f.primary)
+		f.removeContender(f.now, f.holder)
+		if importedBatch > 0 {
+			require.Zero(t, f.runUntilPass(time.Minute, &f.standby), "the signer cannot supply the imported batch yet")
+			f.setProgress(f.now, wire.Progress{Round: 16, Batch: importedBatch})
+			require.Positive(t, f.runUntilPass(time.Second, &f.standby))
+		}
 	}
 }

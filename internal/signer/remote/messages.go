@@ -82,6 +82,7 @@ type request struct {
 	method method
 
 	hasLinks       bool
+	nodeReport     NodeReport
 	topic          Topic
 	pageNumber     uint16
 	afterVersion   uint64
@@ -143,6 +144,7 @@ func (r *request) Transcode(c *codec.Codec) {
 	case methodListKeys, methodBeginLease, methodBuildSummary, methodCheckCredentials:
 	case methodHeartbeat:
 		c.Bool(&r.hasLinks)
+		r.nodeReport.Transcode(c)
 	case methodShowCertificate:
 		transcodeRequired(c, &r.certificate)
 	case methodSignHandshake:

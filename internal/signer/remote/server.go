@@ -48,7 +48,7 @@ type server struct {
 	// stopProcess takes an error that only a restart can repair.
 	stopProcess context.CancelCauseFunc
 
-	refusalWarnings, handshakeWarnings rate.Sometimes
+	refusalWarnings, handshakeWarnings, restorationWarnings rate.Sometimes
 
 	// guardMutex is held during disk writes, and is taken before leaseMutex.
 	guardMutex sync.Mutex

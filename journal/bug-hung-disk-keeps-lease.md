@@ -1,0 +1,11 @@
+# A node with a hung disk kept the lease
+
+Found by a model testing standbys.
+
+**Symptom.** The quorum needed the member. Its holder withheld prepare votes for 90 s, while the healthy standby stayed idle.
+
+**Cause.** The holder still signed skip votes. Each skipped round counted as progress, so no stall rule applied.
+
+**Fix.** The heartbeat says whether the archive's sync keeps the node from voting. After 5 s of that, the lease passes to a standby without such a fault.
+
+**Test.** `remote.TestLeasePassesFromHolderWithHungDisk`.
