@@ -73,3 +73,25 @@ func TestNodeCollectsReportsUntilSignerIsConfirmed(t *testing.T) {
 		require.Equal(t, expected, len(m.engine.AdvanceState(m.now).RoundReports) == 1)
 	}
 }
+
+// Member 1 relays rounds. The other members may have given another signer its witnesses.
+func TestIsolatedHolderRenewsGrantAlthoughRoundsAdvance(t *testing.T) {
+	for linkedCount, expected := range map[protocol.MemberID]bool{1: true, 2: false} {
+		network := testnet.New(7, 1, parameters)
+		m := startWithLostLog(t, network)
+		m.engine = consensus.New(consensus.Config{Genesis: network.Verifier, Trust: m.trust, Signer: new(signer.Summary), Random: rand.New(rand.NewPCG(1, 0))}, m.now)
+		for id := range linkedCount {
+			m.engine.HandleLinkState(m.now, id+1, 1)
+		}
+		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}, Horizon: &signer.Position{Round: 1}, LogState: restart.LogConfirmed})
+		m.runFor(0)
+		m.deliverReplies(true, 1, 2, 3, 4, 5)
+		for round := range uint64(restart.SilenceLimit/time.Second) + 1 {
+			skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: round + 1}
+			m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(skip, network.ListQuorum()...)})
+			m.runFor(time.Second)
+		}
+		require.Greater(t, m.engine.GetStatus().Round, uint64(8))
+		require.Equal(t, expected, m.isGrantOutdated, "linkedCount=%d", linkedCount)
+	}
+}

@@ -33,6 +33,8 @@ type testMember struct {
 	probe  wire.Probe
 	reply  *wire.RecoveryReply
 	signed []protocol.Statement
+	// isGrantOutdated is set once an action has had that field.
+	isGrantOutdated bool
 }
 
 // startWithLostLog returns a member with an empty disk, which knows only the genesis of network.
@@ -76,6 +78,7 @@ func (m *testMember) runFor(duration time.Duration) {
 	for end := m.now.Monotonic + duration; m.now.Monotonic <= end; m.now.Monotonic += step {
 		m.now.UnixNanos = testnet.StartTimeUnixMillis*int64(time.Millisecond) + int64(m.now.Monotonic)
 		actions := m.engine.AdvanceState(m.now)
+		m.isGrantOutdated = m.isGrantOutdated || actions.IsGrantOutdated
 		if actions.Horizon != nil {
 			require.NoError(m.t, m.signer.RecordHorizon(*actions.Horizon))
 		}

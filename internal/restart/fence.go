@@ -23,7 +23,7 @@ import (
 const (
 	// PauseLimit is the interval without a reading of the clock beyond which a process needs a new [Fence].
 	PauseLimit = 5 * time.Second
-	// SilenceLimit is the same for an interval without a new round, and without replies from q-1 other members.
+	// SilenceLimit is the same for an interval without a new round, and without replies from n-q other members.
 	// For longer than that, its peers refuse to be another machine's witnesses, unless its links are closed or reset.
 	SilenceLimit = 8 * time.Second
 )

@@ -37,7 +37,7 @@ type Claim struct {
 	wire.Claimant
 	// Message is for the caller.
 	Message wire.Body
-	// isDeferred is set once the claim has been refused for an unreachable owner.
+	// isDeferred is set once the claim has been refused for an owner without a link.
 	isDeferred bool
 }
 
@@ -114,7 +114,7 @@ func (r *Registrar) SetLinks(now time.Duration, member protocol.MemberID, links 
 	case entry.ownerID != 0 && !links.ContainsProcess(entry.ownerID):
 		entry.closedOwnerID, entry.closedAt = entry.ownerID, now
 		r.ReleaseLink(member, entry.ownerID)
-	case entry.isOwnerUnreachable(now) && links.ContainsProcess(entry.closedOwnerID):
+	case entry.isOwnerHeld(now) && links.ContainsProcess(entry.closedOwnerID):
 		entry.ownerID = entry.closedOwnerID
 	}
 }
@@ -149,9 +149,11 @@ func (r *Registrar) removeEmptyQueues() {
 	r.waiting = slices.DeleteFunc(r.waiting, func(entry *registration) bool { return len(entry.queue) == 0 })
 }
 
-// isOwnerUnreachable reports whether the latest owner has no link, but may still be signing.
-func (entry *registration) isOwnerUnreachable(now time.Duration) bool {
-	return entry.ownerID == 0 && entry.closedOwnerID != 0 && entry.closedOwnerID == entry.links.UnreachableID && now < entry.closedAt+unreachableOwnerHold
+// isOwnerHeld reports whether the latest owner has no link, but its log may still sign without a recovery.
+// A remote signer outlasts its node, and serves the next one without round reports for less than SilenceLimit.
+func (entry *registration) isOwnerHeld(now time.Duration) bool {
+	isUnreachable := entry.closedOwnerID == entry.links.UnreachableID && now < entry.closedAt+unreachableOwnerHold
+	return entry.ownerID == 0 && entry.closedOwnerID != 0 && (isUnreachable || entry.hasRemoteSigner && now < entry.closedAt+SilenceLimit)
 }
 
 // isOwnerClaim reports whether claim is from the owner's process, or from another with its vote log.
@@ -212,7 +214,7 @@ func (r *Registrar) TakeBatch(now time.Duration) (batch *Batch, refusals []Respo
 			continue
 		}
 		claim := entry.queue[0]
-		if entry.isOwnerUnreachable(now) && !claim.LacksKeys && !isSameLog(entry.ownerNonce, claim.LogNonce) {
+		if entry.isOwnerHeld(now) && !claim.LacksKeys && !isSameLog(entry.ownerNonce, claim.LogNonce) {
 			// The claim stays queued, so that it is answered as soon as the hold ends.
 			if !claim.isDeferred {
 				entry.queue[0].isDeferred, refusals = true, append(refusals, buildRefusal(claim))

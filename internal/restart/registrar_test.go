@@ -220,6 +220,20 @@ func TestUnreachableOwnerBlocksAnotherNonceUntilItMustRecover(t *testing.T) {
 	}
 }
 
+func TestRemoteSignerBlocksAnotherNonceAfterItsNodeHasEnded(t *testing.T) {
+	for logNonce, isHeld := range map[uint64]bool{firstLogNonce: false, secondLogNonce: true} {
+		peer, first := newTestPeer(), buildClaim(KindQuery, 1, firstLogNonce)
+		peer.setLinks(1)
+		first.HasRemoteSigner = true
+		peer.presentClaim(first)
+		closedAt := peer.now
+		peer.setLinks(2)
+		require.Equal(t, isHeld, peer.isRefused(KindRequest, 2, logNonce))
+		require.Empty(t, peer.advanceClock(closedAt+SilenceLimit-time.Second-peer.now))
+		require.Len(t, peer.advanceClock(time.Second), countFlag(isHeld))
+	}
+}
+
 func TestFailedSyncYieldsNoResponse(t *testing.T) {
 	peer := newTestPeer()
 	peer.syncErr = errors.ErrUnsupported

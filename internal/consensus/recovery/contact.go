@@ -10,6 +10,7 @@ import (
 
 // A process that is cut off cannot know whether another machine has obtained witnesses meanwhile. Its peers refuse that machine for
 // longer than restart.SilenceLimit, unless its links are reset. So it recovers after that time, and when a quorum's links are gone.
+// Contact with n-q members leaves that machine too few witnesses. Requiring more would stop the survivors of every stall, which could then not repair a returning peer's record.
 
 const (
 	// After queryDelay without contact, the member queries all others, and repeats that every queryInterval.
@@ -19,9 +20,9 @@ const (
 	silenceRoundTripCount = 3
 )
 
-// contact tracks when a quorum was last known to be in reach.
+// contact tracks when the member was last known to be connected.
 type contact struct {
-	// confirmedAt is the time of the latest new round, or of the query that q-1 members have answered.
+	// confirmedAt is the time of the latest new round, or of the query that n-q members have answered.
 	confirmedAt time.Duration
 	position    signer.Position
 	// repliers holds the members that have replied since queriedAt. It is nil while no query is open.
@@ -39,7 +40,7 @@ func (r *Recovery) noteReply(sender *local.Peer) {
 	if _, hasReplied := r.fence.FindReply(sender.ID); !hasReplied && !r.HasQuorum {
 		r.confirmContact(m.Now.Monotonic)
 	} else if contact.repliers != nil {
-		if contact.repliers[sender] = true; len(contact.repliers)+1 >= m.Verifier.QuorumSize {
+		if contact.repliers[sender] = true; len(contact.repliers) >= len(m.Members)-m.Verifier.QuorumSize {
 			r.confirmContact(contact.queriedAt)
 		}
 	}
@@ -77,12 +78,13 @@ func (r *Recovery) handleLostContact() {
 // maintainContact sends the queries that are due.
 func (r *Recovery) maintainContact() {
 	m, contact := r.member, &r.contact
-	// The holder of a lease is replaced by a standby, which needs no new horizon.
+	// The holder of a lease waits for the silence limit, so that a standby can take over without a new horizon.
 	wasIsolated := r.isIsolated
 	if r.isIsolated = len(m.Members)-m.LinkedCount >= m.Verifier.QuorumSize; r.isIsolated && !wasIsolated && !r.hasLease {
 		r.handleLostContact()
 	}
-	if contact.position != m.GetPosition() {
+	// One peer can relay rounds.
+	if contact.position != m.GetPosition() && !r.isIsolated {
 		r.confirmContact(m.Now.Monotonic)
 	}
 	m.HasReached(r.getSilenceDeadline())

@@ -77,19 +77,34 @@ func TestRecordFromBeforeRebootsConfirmsLog(t *testing.T) {
 	requireNoViolation(t, s)
 }
 
-// The survivors of a long stall need matches, which the member with the lost disk must give.
+// A restarted member and the only survivor of a long stall need matches, which the member with the lost disk must give.
 func TestRecoverOfLostDiskSufficesAfterLongStall(t *testing.T) {
 	s := startHealthyCluster(t, 1, 4)
 	lost := s.members[2]
-	s.members[3].killProcesses(true)
-	lost.killProcesses(true)
+	for _, m := range s.members[1:] {
+		m.killProcesses(m != s.members[1])
+	}
 	lost.disk, lost.isAtRisk = newEmptyDisk(), true
 	s.runFor(2 * restart.SilenceLimit)
+	s.members[1].ensureProcess()
 	lost.ensureProcess()
 	s.runFor(3 * time.Second)
 	lost.acceptRisk()
 	requireResumption(t, s.members[:3]...)
 	requireNoViolation(t, s)
+}
+
+// Member 6 has no record of the machine to which member 0 has moved. Only a confirmed log can supply one.
+func TestSurvivorsOfLongStallRepairRecordOfReturningMember(t *testing.T) {
+	s := startHealthyCluster(t, 1, 7)
+	s.members[6].killProcesses(false)
+	s.members[0].moveToNewMachine()
+	requireResumption(t, s.members[0])
+	s.members[4].killProcesses(false)
+	s.members[5].killProcesses(false)
+	s.runFor(3 * restart.SilenceLimit)
+	s.members[6].ensureProcess()
+	requireResumption(t, s.members[0], s.members[6])
 }
 
 // The link of a node shows nothing about its signer, which may be a former one.
