@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/lab/knownissue"
 )
 
 const entrySize = 100
@@ -93,4 +94,16 @@ func TestSendWindowRecoversAfterOutageWithinFourRuns(t *testing.T) {
 		}
 	}
 	require.Greater(t, len(entries)*entrySize, maxRunSize/10)
+}
+
+func TestKnownIssueFullSharesLeaveNoRoomForLargeEntry(t *testing.T) {
+	const memberCount, maxBatchSize = 300, 1 << 20
+	const equalShare = maxBatchSize / memberCount
+	buildRun := func(dataSize int) *entry.Run {
+		return entry.NewRun(0, 0, 0, []entry.Entry{entry.New([entry.SaltSize]byte{}, "k", make([]byte, dataSize))})
+	}
+	large := buildRun(entry.MaxDataSize)
+	runs := append(slices.Repeat([]*entry.Run{buildRun(equalShare - len(buildRun(0).Encoded))}, memberCount-1), large)
+	included := stream.AddUnsplittableRun(stream.SelectRuns(runs, maxBatchSize), runs, equalShare, maxBatchSize, func(int) int { return 0 })
+	knownissue.RequireReproduced(t, !slices.Contains(included, large))
 }
