@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -274,5 +275,45 @@ func TestLostKeysBeforeRetentionKeepPendingEntries(t *testing.T) {
 		f.waitForEmptyQueue()
 		f.checkRetries()
 		c.checkStreams()
+	})
+}
+
+func TestLostBatchesAreRepairedBeforePeersPruneThem(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.startFirmWithLongestRetention()
+		for _, path := range f.listFilesByKind()["batches/*.segment"][1:6] {
+			require.NoError(c, os.Remove(path))
+		}
+		time.Sleep(40 * period)
+		require.True(c, f.canStream(f.getStatus().AppliedBatch))
+	})
+}
+
+func (c *cluster) startFirmWithLongestRetention() *faultyFirm {
+	for _, other := range []*firm{c.firms[0], c.firms[2], c.firms[3]} {
+		other.config.RetainedBatchCount = 24
+	}
+	return c.startFaultyFirm()
+}
+
+func TestLostKeysOfBatchesThatNobodyHasRaiseFloor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.startFirmWithLongestRetention()
+		// The gateway could otherwise rebuild the batches from its own shards.
+		time.Sleep(40 * period)
+		f.acknowledgeOffline()
+		f.stopGateway()
+		require.NoError(c, os.RemoveAll(filepath.Join(f.config.DataDirectory, "keys")))
+		for _, path := range f.listFilesByKind()["batches/*.segment"][1:8] {
+			require.NoError(c, errors.Join(os.Remove(path), os.Remove(path+".offsets")))
+		}
+		f.setConnected(true)
+		f.startGateway()
+		require.NoError(c, f.waitForStart())
+		require.Greater(c, f.getStatus().KeyFloorBatch, uint64(1))
+		f.waitForEmptyQueue()
+		f.checkRetries()
+		answer, _ := f.postEntries(f.acknowledged[len(f.acknowledged)-12:]...)
+		require.Len(c, answer.Entries, 12, "the pending entries were kept")
 	})
 }

@@ -78,7 +78,7 @@ func TestClaimBelowRequestedBatchIsIgnoredAndSkipKeepsStoredBatches(t *testing.T
 		returning.config.SkipsPrunedBatches = true
 		c.startAndWait(returning)
 		c.checkStreams()
-		actual, err := os.ReadDir(filepath.Join(returning.config.DataDirectory, fmt.Sprint("batches-before-", returning.getFirstBatch())))
+		actual, err := os.ReadDir(filepath.Join(returning.config.DataDirectory, "batches", fmt.Sprint("before-", returning.getFirstBatch())))
 		require.NoError(c, err)
 		require.Equal(c, fmt.Sprint(expected), fmt.Sprint(actual))
 	})

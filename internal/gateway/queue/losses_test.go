@@ -192,3 +192,14 @@ func TestCanceledRequestLeavesNoEntriesForStalledDisk(t *testing.T) {
 	require.Equal(t, expected, opened.GetSnapshot().Pending)
 	require.NoError(t, opened.Close())
 }
+
+func TestLossOfPendingLogWithItsBoundsIsReported(t *testing.T) {
+	options := queue.Options{Directory: t.TempDir()}
+	opened := openQueue(t, options)
+	deliverEntries(t, opened, addTaggedEntries(t, opened, 3)[:2]...)
+	stopQueue(options.Directory)
+	for _, name := range []string{"pending", "acknowledged_serials"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
+	}
+	require.ErrorIs(t, openQueue(t, options).CheckMissingEntries(), queue.ErrMissingEntries)
+}

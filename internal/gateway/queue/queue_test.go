@@ -87,6 +87,9 @@ func TestQueueMatchesModelAcrossRestartsAndEvictions(t *testing.T) {
 	segments, err := filepath.Glob(filepath.Join(options.Directory, "*", "*.segment"))
 	require.NoError(t, err)
 	require.Less(t, len(segments), 10)
+	paths, err := filepath.Glob(filepath.Join(options.Directory, "*", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 2*len(segments), "each segment has one offsets file")
 }
 
 func TestRefusedRequestQueuesNothing(t *testing.T) {

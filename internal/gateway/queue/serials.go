@@ -86,6 +86,7 @@ func (queue *Queue) loadPending(last *keyRecord) error {
 		return err
 	}
 	var gaps []serialRange
+	var hasRecords bool
 	serialsByTag := map[uint64]uint64{bounds.lastTag: bounds.serials.end - 1}
 	queue.nextSerial, queue.lastTag, queue.checkedCursor = max(bounds.serials.start, last.firstPendingSerial), bounds.lastTag, bounds.checkedCursor
 	queue.loggedFirstSerial.Store(last.firstPendingSerial)
@@ -96,6 +97,7 @@ func (queue *Queue) loadPending(last *keyRecord) error {
 		}
 	}
 	if queue.pendingLog, err = queue.openLog("pending", func(stored segmentlog.Record) error {
+		hasRecords = true
 		skipTo(stored.Number)
 		for serial, encoded := stored.Number, stored.Payload; len(encoded) > 0; serial++ {
 			logged, rest, err := entry.CutEntry(encoded)
@@ -123,7 +125,8 @@ func (queue *Queue) loadPending(last *keyRecord) error {
 	if len(last.removedSerials) > 0 {
 		skipTo(last.removedSerials[len(last.removedSerials)-1].end)
 	}
-	if skipTo(bounds.serials.end); !hasBounds && queue.pendingLog.HasLostTail() {
+	// No release deletes the last segment, so the key log shows the loss of them all.
+	if skipTo(bounds.serials.end); !hasBounds && (queue.pendingLog.HasLostTail() || !hasRecords && last.firstPendingSerial > 0) {
 		skipTo(queue.nextSerial + 1)
 	}
 	queue.missing = missingEntries{serials: subtractRanges(gaps, last.removedSerials), serialsByTag: serialsByTag}

@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/store"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -60,39 +61,55 @@ func (reader *Reader) ReplayKeys(ctx context.Context) error {
 		}
 		return batch.Deliveries, nil
 	})
-	hasNewKeys := func(state *stream.State) bool {
-		return state.Cursors.GetCursor(reader.Member).NextSequence > reader.Queue.GetSnapshot().Cursor
-	}
-	if !hasNewKeys(reader.Batches.GetState()) {
+	if !reader.hasNewKeys(reader.Batches.GetState()) {
 		return nil
 	}
 	number := appliedBatch
 	for ; number >= reader.Batches.GetFirstBatch(); number-- {
-		if state, err := reader.ReadState(number); err == nil && !hasNewKeys(state) {
+		if state, err := reader.ReadState(number); err == nil && !reader.hasNewKeys(state) {
 			break
 		}
 	}
 	reader.Logger.Warn("keys/ lacks final keys, so the gateway replays its stored batches", "first_batch", number+1, "last_batch", appliedBatch)
-	for ; number <= appliedBatch && hasNewKeys(reader.Batches.GetState()); number++ {
-		var state *stream.State
-		if !reader.RetryOperation(ctx, core.OperationDisk, func() (err error) {
-			if state, err = reader.ReadState(number); err != nil || !hasNewKeys(state) || number < reader.Batches.GetFirstBatch() {
-				return err
-			}
-			batch, err := reader.Batches.ReadBatch(number)
-			if err != nil {
-				return err
-			}
-			return reader.Queue.ApplyBatch(number, batch.Deliveries)
-		}) {
-			return nil
-		}
-		// Only the state before the first retained batch can still be ahead of the queue.
-		if err := reader.alignQueue(ctx, state); err != nil {
+	for ; number <= appliedBatch && ctx.Err() == nil && reader.hasNewKeys(reader.Batches.GetState()); number++ {
+		if err := reader.replayBatch(ctx, number); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// replayBatch gives the queue the keys of a stored batch. It skips those of a batch that is not retained, or is damaged and pruned by the peers.
+func (reader *Reader) replayBatch(ctx context.Context, number uint64) error {
+	var state *stream.State
+	attemptReplay := func() (err error) {
+		if state, err = reader.ReadState(number); err != nil || !reader.hasNewKeys(state) || number < reader.Batches.GetFirstBatch() {
+			return err
+		}
+		batch, err := reader.Batches.ReadBatch(number)
+		if err != nil {
+			return err
+		}
+		return reader.Queue.ApplyBatch(number, batch.Deliveries)
+	}
+	if !reader.RetryOperation(ctx, core.OperationDisk, func() error {
+		err := attemptReplay()
+		if errors.Is(err, store.ErrDamaged) {
+			reader.waitForRepair(ctx, number-min(number, 1))
+			reader.waitForRepair(ctx, number)
+			if err = attemptReplay(); errors.Is(err, store.ErrDamaged) {
+				return ctx.Err()
+			}
+		}
+		return err
+	}) || state == nil {
+		return nil
+	}
+	return reader.alignQueue(ctx, state)
+}
+
+func (reader *Reader) hasNewKeys(state *stream.State) bool {
+	return state.Cursors.GetCursor(reader.Member).NextSequence > reader.Queue.GetSnapshot().Cursor
 }
 
 // decideMissingEntries waits until the stream shows that the entries that pending/ has lost are final, or that no earlier process can deliver them.

@@ -8,6 +8,7 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/store"
 	"laketon.example/laketon/internal/gateway/stream"
 )
@@ -15,17 +16,55 @@ import (
 // RepairBatches rebuilds each stored batch that a read has found damaged from the peers' copies, until ctx ends.
 // After a failure, the next read of the batch causes another attempt.
 func (reader *Reader) RepairBatches(ctx context.Context) {
+	reader.Goroutines.Go(func() { reader.repairLostRanges(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case number := <-reader.Batches.GetDamagedBatches():
-			if damage := reader.Batches.CheckRecords(number); errors.Is(damage, store.ErrDamaged) {
-				reader.ReportFailure(core.OperationDisk, damage)
-				reader.ReportFailure(core.OperationRestore, reader.repairRange(ctx, number))
+			damage := reader.Batches.CheckRecords(number)
+			if !errors.Is(damage, store.ErrDamaged) {
+				continue
+			}
+			reader.ReportFailure(core.OperationDisk, damage)
+			if err := reader.repairRange(ctx, number); err != nil {
+				reader.ReportFailure(core.OperationRestore, err)
+				// The attempt's own reads have queued the batch again, which would repeat it without end.
+				for range len(reader.Batches.GetDamagedBatches()) {
+					<-reader.Batches.GetDamagedBatches()
+				}
 			}
 		}
 	}
+}
+
+// repairLostRanges does not wait for a read of a batch whose file is known to be damaged, because peers may prune it first.
+func (reader *Reader) repairLostRanges(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case lost := <-reader.Batches.GetLostRanges():
+			for number := max(lost.First, reader.Batches.GetFirstBatch()); number <= lost.Last && ctx.Err() == nil; number++ {
+				reader.waitForRepair(ctx, number)
+			}
+		}
+	}
+}
+
+// waitForRepair returns once the stored batch with the given number is intact or not retained, peers have pruned it, or ctx has ended.
+func (reader *Reader) waitForRepair(ctx context.Context, number uint64) {
+	reader.RetryOperation(ctx, core.OperationRestore, func() error {
+		if !errors.Is(reader.Batches.CheckRecords(number), store.ErrDamaged) {
+			return nil
+		}
+		err := reader.repairRange(ctx, number)
+		if errors.As(err, new(*peer.PrunedError)) {
+			reader.ReportFailure(core.OperationRestore, err)
+			return nil
+		}
+		return err
+	})
 }
 
 // repairRange repairs the batch with the number first, and the damaged ones that directly follow it.

@@ -85,6 +85,7 @@ type Batches struct {
 	retainedBatchCount uint64
 	repairDirectory    string
 	damaged            chan uint64
+	lost               chan BatchRange
 	// last is nil while the store is empty.
 	last         atomic.Pointer[outcomeRecord]
 	appliedBatch channels.Watermark
@@ -98,7 +99,8 @@ func OpenBatches(options Options) (*Batches, error) {
 		return nil, err
 	}
 	batches := &Batches{
-		log: log, retainedBatchCount: options.RetainedBatchCount, repairDirectory: filepath.Join(options.Directory, "repairs"), damaged: make(chan uint64, maxDamagedCount),
+		log: log, retainedBatchCount: options.RetainedBatchCount, repairDirectory: filepath.Join(options.Directory, "repairs"),
+		damaged: make(chan uint64, maxDamagedCount), lost: make(chan BatchRange, maxDamagedCount),
 	}
 	// The reader applies the batches after the last intact outcome again.
 	for endBatch := (log.GetMaxNumber() + 1) / 2; endBatch > log.GetFirstNumber()/2; endBatch-- {
@@ -150,7 +152,7 @@ func (batches *Batches) ResetState(state stream.State) error {
 	record := &outcomeRecord{Outcome: stream.Outcome{State: state}, firstBatch: state.Batch + 1}
 	if appliedBatch := batches.GetAppliedBatch(); state.Batch < appliedBatch {
 		return fmt.Errorf("state has batch=%d, expected at least applied_batch=%d", state.Batch, appliedBatch)
-	} else if err := batches.log.MoveSegments(batches.GetSkippedDirectory(state.Batch + 1)); err != nil {
+	} else if err := batches.log.MoveSegments(filepath.Base(batches.GetSkippedDirectory(state.Batch + 1))); err != nil {
 		return err
 	}
 	if err := batches.log.AppendRecords(segmentlog.Record{Number: computeOutcomeNumber(state.Batch), Payload: codec.Encode(record)}); err != nil {
@@ -162,7 +164,7 @@ func (batches *Batches) ResetState(state stream.State) error {
 
 // GetSkippedDirectory returns the directory that keeps the batches of a store whose stream has skipped to firstBatch.
 func (batches *Batches) GetSkippedDirectory(firstBatch uint64) string {
-	return filepath.Join(filepath.Dir(batches.repairDirectory), fmt.Sprint("batches-before-", firstBatch))
+	return filepath.Join(filepath.Dir(batches.repairDirectory), "batches", fmt.Sprint("before-", firstBatch))
 }
 
 // AppendBatch syncs and publishes the batch after the applied one. body is nil if it is void.
@@ -200,7 +202,7 @@ func (batches *Batches) PruneBatches() error {
 	}
 	batches.publishRecord(&record)
 	firstNumber := computeOutcomeNumber(min(record.firstBatch-1, max(record.Batch, minStateCount)-minStateCount))
-	return errors.Join(batches.log.DeleteBefore(firstNumber), batches.pruneRepairs(firstNumber), batches.log.CheckFiles())
+	return errors.Join(batches.log.DeleteBefore(firstNumber), batches.pruneRepairs(firstNumber), batches.checkFiles())
 }
 
 func (batches *Batches) readRecord(batch uint64) (*outcomeRecord, error) {
@@ -225,6 +227,10 @@ func (batches *Batches) ReadOutcome(batch uint64) (*stream.Outcome, error) {
 	if cached := batches.findCached(batch); cached != nil {
 		return cached.Outcome, nil
 	}
+	return batches.readStoredOutcome(batch)
+}
+
+func (batches *Batches) readStoredOutcome(batch uint64) (*stream.Outcome, error) {
 	encoded, err := batches.readRepairable(batch, computeOutcomeNumber(batch))
 	if errors.Is(err, ErrDamaged) {
 		return nil, err

@@ -25,6 +25,20 @@ var ErrDamaged = errors.New("stored batch is damaged")
 // GetDamagedBatches returns the queue of the batches that need SaveRepair. It may repeat a batch.
 func (batches *Batches) GetDamagedBatches() <-chan uint64 { return batches.damaged }
 
+// BatchRange holds the batches from First to Last.
+type BatchRange struct{ First, Last uint64 }
+
+// GetLostRanges returns the queue of the ranges in whose segments PruneBatches has found a loss.
+func (batches *Batches) GetLostRanges() <-chan BatchRange { return batches.lost }
+
+func (batches *Batches) checkFiles() error {
+	err := batches.log.CheckFiles()
+	if loss, isLoss := errors.AsType[*segmentlog.LossError](err); isLoss {
+		channels.TrySend(batches.lost, BatchRange{loss.FirstNumber / 2, loss.LastNumber / 2})
+	}
+	return err
+}
+
 // getRepairPath returns the file that replaces a record of the log, which is append-only.
 func (batches *Batches) getRepairPath(number uint64) string {
 	return filepath.Join(batches.repairDirectory, strconv.FormatUint(number, 10))
@@ -43,9 +57,9 @@ func (batches *Batches) readRepairable(batch, number uint64) ([]byte, error) {
 	return nil, fmt.Errorf("%w: batch=%d: %w", ErrDamaged, batch, err)
 }
 
-// CheckRecords returns the error of reading batch, without decoding its content.
+// CheckRecords returns the error of reading batch from the disk, without decoding its content.
 func (batches *Batches) CheckRecords(batch uint64) error {
-	outcome, err := batches.ReadOutcome(batch)
+	outcome, err := batches.readStoredOutcome(batch)
 	if err == nil && outcome.Descriptor != nil {
 		_, err = batches.ReadBody(batch)
 	}

@@ -19,18 +19,45 @@ const (
 	checkedSegmentCount = 64
 )
 
+// LossError reports lost records. Their segments hold the numbers from FirstNumber to LastNumber.
+type LossError struct {
+	FirstNumber, LastNumber uint64
+	// cause is the first finding.
+	cause error
+}
+
+func (loss *LossError) Error() string { return loss.cause.Error() }
+func (loss *LossError) Unwrap() error { return loss.cause }
+
+// recordLoss adds the segment at index to the next result of CheckFiles, unless cause is nil.
+func (log *Log) recordLoss(index int, cause error) {
+	if cause == nil {
+		return
+	}
+	firstNumber, lastNumber := log.segments[index].firstNumber, log.maxNumber
+	if index+1 < len(log.segments) {
+		lastNumber = log.segments[index+1].firstNumber - 1
+	}
+	if log.loss == nil {
+		log.loss = &LossError{firstNumber, lastNumber, cause}
+	}
+	log.loss.FirstNumber, log.loss.LastNumber = min(log.loss.FirstNumber, firstNumber), max(log.loss.LastNumber, lastNumber)
+}
+
 // loadLastSegment indexes the last segment that has an intact record.
 func (log *Log) loadLastSegment() error {
-	for _, last := range slices.Backward(log.segments) {
+	for index, last := range slices.Backward(log.segments) {
 		result, err := last.scanRecords(nil)
 		if err != nil {
 			return err
 		}
-		log.loss, log.hasLostTail = cmp.Or(log.loss, result.damage), log.hasLostTail || result.hasLostTail
+		log.hasLostTail = log.hasLostTail || result.hasLostTail
 		if len(result.extents) > 0 {
 			last.extents, last.isIndexed, log.size, log.needsCopy = result.extents, true, computeEndOffset(result.extents), result.damage != nil
 			log.maxNumber = max(last.firstNumber, slices.MaxFunc(result.extents, func(a, b extent) int { return cmp.Compare(a.number, b.number) }).number)
 			last.minSize = log.size
+		}
+		if log.recordLoss(index, result.damage); last.isIndexed {
 			return nil
 		}
 		log.segments, log.emptySegments = log.segments[:len(log.segments)-1], append(log.emptySegments, last)
@@ -48,20 +75,25 @@ func (log *Log) SyncRecords() error {
 	return log.openLastSegment()
 }
 
-// CheckFiles returns the first damage, deletion or truncation that has been found since its last call. The log stays usable, but may lack records.
-func (log *Log) CheckFiles() (loss error) {
+// CheckFiles returns a *LossError if damage, a deletion or a truncation has been found since its last call. The log stays usable, but may lack records.
+func (log *Log) CheckFiles() error {
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
-	for _, checked := range log.segments[max(0, len(log.segments)-checkedSegmentCount):] {
+	for index := max(0, len(log.segments)-checkedSegmentCount); index < len(log.segments); index++ {
+		checked := log.segments[index]
 		if info, err := os.Stat(checked.path); checked.minSize > 0 && (errors.Is(err, os.ErrNotExist) || err == nil && info.Size() < checked.minSize) {
-			log.loss, checked.minSize = cmp.Or(log.loss, fmt.Errorf("%s was deleted or truncated while in use", checked.path)), 0
+			checked.minSize = 0
+			log.recordLoss(index, fmt.Errorf("%s was deleted or truncated while in use", checked.path))
 		}
 	}
 	if log.file != nil {
 		_ = log.openLastSegment() // The next append repeats a failed repair, and returns its error.
 	}
-	loss, log.loss = log.loss, nil
-	return loss
+	if loss := log.loss; loss != nil {
+		log.loss = nil
+		return loss
+	}
+	return nil
 }
 
 // openLastSegment returns nil once file is the last segment, and durably holds exactly its indexed records.
@@ -71,7 +103,8 @@ func (log *Log) openLastSegment() error {
 	}
 	last := log.segments[len(log.segments)-1]
 	if err := log.openFile(last); errors.Is(err, recordlog.ErrDamaged) {
-		log.loss, log.needsCopy = cmp.Or(log.loss, err), true
+		log.needsCopy = true
+		log.recordLoss(len(log.segments)-1, err)
 	} else if err != nil || !log.needsCopy {
 		return err
 	}
@@ -148,7 +181,7 @@ func (log *Log) copyIntactRecords(last *segment) error {
 		for _, location := range last.extents {
 			content, _, err := readExtent(log.file, location)
 			if errors.Is(err, recordlog.ErrDamaged) {
-				log.loss = cmp.Or(log.loss, err)
+				log.recordLoss(len(log.segments)-1, err)
 				continue
 			} else if err != nil {
 				return err

@@ -231,8 +231,12 @@ func (segment *segment) openExtent(number uint64) (*os.File, extent, error) {
 	return file, segment.extents[index], classifyReadError(err)
 }
 
+func (segment *segment) listPaths() []string {
+	return []string{segment.path + offsetsSuffix, segment.path}
+}
+
 func (segment *segment) deleteFiles() error {
-	for _, path := range []string{segment.path + offsetsSuffix, segment.path} {
+	for _, path := range segment.listPaths() {
 		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

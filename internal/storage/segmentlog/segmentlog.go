@@ -54,7 +54,7 @@ type Log struct {
 	// emptySegments follow the last segment, and have no intact record.
 	emptySegments []*segment
 	// loss is the next result of CheckFiles.
-	loss        error
+	loss        *LossError
 	hasLostTail bool
 
 	mutex    sync.Mutex
@@ -167,9 +167,9 @@ func (log *Log) ReadRecord(number uint64) ([]byte, error) {
 func (log *Log) ReplayRecords(handleRecord func(Record) error) error {
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
-	for _, segment := range log.segments {
+	for index, segment := range log.segments {
 		result, err := segment.scanRecords(handleRecord)
-		if log.loss = cmp.Or(log.loss, result.damage); err != nil {
+		if log.recordLoss(index, result.damage); err != nil {
 			return err
 		}
 	}
@@ -208,34 +208,39 @@ func (log *Log) DeleteBefore(number uint64) error {
 }
 
 // DeleteAll empties the log, from the oldest segment on.
-func (log *Log) DeleteAll() error {
+func (log *Log) DeleteAll() error { return log.removeAll(func(*segment) error { return nil }) }
+
+// MoveSegments empties the log, and keeps its segments in a subdirectory with the given name. The log's own directory may be a mount point.
+func (log *Log) MoveSegments(name string) error {
+	directory := filepath.Join(log.options.Directory, name)
+	return log.removeAll(func(first *segment) error {
+		if len(log.segments) == 1 && log.size == 0 {
+			return nil
+		} else if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+			return err
+		}
+		for _, path := range first.listPaths() {
+			if err := os.Rename(path, filepath.Join(directory, filepath.Base(path))); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+		return atomicfile.SyncDirectory(directory)
+	})
+}
+
+// removeAll empties the log, and passes each segment to saveSegment before it deletes what is left of that.
+func (log *Log) removeAll(saveSegment func(*segment) error) error {
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
 	for len(log.segments) > 0 {
-		if err := log.deleteFirstSegment(); err != nil {
+		if err := saveSegment(log.segments[0]); err != nil {
+			return err
+		} else if err := log.deleteFirstSegment(); err != nil {
 			return err
 		}
 	}
 	log.size, log.maxNumber = 0, 0
 	return errors.Join(log.closeFile(), log.deleteEmptySegments())
-}
-
-// MoveSegments empties the log, whose directory becomes directory unless the log has no record.
-func (log *Log) MoveSegments(directory string) error {
-	log.writeMutex.Lock()
-	defer log.writeMutex.Unlock()
-	if len(log.segments) > 1 || log.size > 0 {
-		if err := os.Rename(log.options.Directory, directory); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	} else if len(log.segments) > 0 {
-		if err := log.deleteFirstSegment(); err != nil {
-			return err
-		}
-	}
-	log.setSegments(nil)
-	log.size, log.maxNumber = 0, 0
-	return errors.Join(log.closeFile(), atomicfile.MakeDirectory(log.options.Directory, 0o700))
 }
 
 func (log *Log) deleteFirstSegment() error {
