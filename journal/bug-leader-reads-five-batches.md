@@ -6,5 +6,5 @@ Found by a model testing a gateway's limits. The bound had been two batches befo
 - **Cause:** each power of two had a budget of its own, and there was no total.
 - **Fix:** what runs exceed `L / (f + 1)` by shares one budget of `L`, of which each takes at most a quarter of the rest. So `f` liars stay below `2L`.
 - **Not chosen:** one budget for all runs above `L/n`. Four liars then limit each of 300 firms to 28 kB, which was the earlier bug.
-- **Test:** `leader.LiarsMakeLeaderReadAtMostTwoBatchesAndLeaveRoomForSmallerRun`. It replaces a test that required the leader to admit 2.06 batches from `f` members.
-- **Cost:** a dozen flooding liars of 300 limit a run to about 150 kB, where that took about 40. The floor under 99 is still 64 KiB.
+- **Test:** `leader.LiarsMakeLeaderReadAtMostTwoBatchesAndLeaveRoomForSmallerRun`. `leader.FloodOfLargeRunsAdmitsSmallerRunAboveEqualShare` required 2.06 batches from `f` members, and now has two runs of `L/4` instead of four.
+- **Cost:** of 40 members, only two can send a run of `L/4` for one batch. A dozen flooding liars of 300 limit a run to about 150 kB, where that took about 40. The floor under 99 is still 64 KiB.

@@ -47,3 +47,19 @@ func TestLiarsMakeLeaderReadAtMostTwoBatchesAndLeaveRoomForSmallerRun(t *testing
 		require.NoError(t, runs.admitRun(liarCount, honestSize), "memberCount=%d", memberCount)
 	}
 }
+
+func TestFloodOfLargeRunsAdmitsSmallerRunAboveEqualShare(t *testing.T) {
+	const memberCount, maxBatchSize = 40, 1 << 20
+	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
+	parameters.MaxBatchMiB = 1
+	runs := newCollection(&chain.Batch{Verifier: testnet.New(memberCount, 1, parameters).Verifier, Parameters: parameters}, maxBatchSize, nil)
+	for member := range protocol.MemberID(2) {
+		require.NoError(t, runs.admitRun(member, maxBatchSize/4))
+	}
+	require.Error(t, runs.admitRun(2, maxBatchSize/4))
+	for member := range protocol.MemberID(8) {
+		require.NoError(t, runs.admitRun(2+member, maxBatchSize/8))
+	}
+	require.Error(t, runs.admitRun(10, maxBatchSize/8))
+	require.NoError(t, runs.admitRun(10, maxBatchSize/16))
+}
