@@ -132,9 +132,35 @@ func TestStreamContinuesAfterChangeThatReplacesAllMembers(t *testing.T) {
 			f.startGateway()
 		}
 		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch+1))
-		c.startAndWait(joiners...)
+		// The joiners find each other before they reach any leaver.
+		for _, f := range leavers {
+			f.stopGateway()
+		}
+		for _, f := range joiners {
+			f.config.BootstrapAddresses = []string{"peer0:1", "peer4:1"}
+			f.startGateway()
+		}
+		time.Sleep(10 * period)
+		for _, f := range leavers {
+			f.startGateway()
+		}
+		for _, f := range joiners {
+			c.waitUntil("the joiner is ready", f.isReady)
+		}
 		require.Empty(c, joiners[0].postNewEntries(1, 1))
 		c.waitUntil("the entry is final", func() bool { return len(joiners[1].listFinalKeys(joiners[0].member)) == 1 })
+	})
+}
+
+func TestGatewayGetsCertificateThatItsNodeHasMissed(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		returning := c.firms[3]
+		c.startAndWait(c.firms...)
+		returning.stopGateway()
+		returning.missedNodeBatch = c.chain.latest.GetValue() + 2
+		c.postForPeriods(6)
+		c.startAndWait(returning)
+		c.checkStreams()
 	})
 }
 

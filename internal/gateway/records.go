@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/chain"
@@ -27,6 +28,8 @@ const (
 type recordState struct {
 	// isResuming is set while a gateway that was superseded before its restart delivers its pending entries.
 	isResuming bool
+	// unreachedSince is when the active gateway first failed to answer a resuming one, or zero.
+	unreachedSince time.Time
 	// missedSealCount counts the headers with a seal since the stream reached appliedBatch.
 	appliedBatch, missedSealCount uint64
 	// awaited is the last record of the earlier gateway whose entries this one waits for, or nil.
@@ -65,7 +68,7 @@ func (gateway *gateway) hasRotatedSince(record *peer.Record, batch *chain.Batch)
 func (gateway *gateway) renewRecords(ctx context.Context) {
 	state := &recordState{isResuming: gateway.IsSuperseded.Load()}
 	if state.isResuming {
-		gateway.Logger.Warn("this gateway was superseded before its restart, so it becomes active only once its pending entries are final")
+		gateway.Logger.Warn("this gateway was superseded before its restart, so it becomes active only once its pending entries are final, or its successor has stopped")
 	} else if gateway.identity.record.ProcessID == gateway.processID {
 		gateway.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
 	}
@@ -82,7 +85,7 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 		case records.Active.ProcessID != gateway.processID && fenceBatch > 0 && records.Active.Batch >= fenceBatch:
 			state.isResuming = false
 			gateway.enterSupersededState(ctx, &records.Active)
-		case state.isResuming && len(gateway.Queue.GetSnapshot().Pending) == 0:
+		case state.isResuming && (len(gateway.Queue.GetSnapshot().Pending) == 0 || gateway.hasSuccessorStopped(ctx, state)):
 			state.isResuming, gateway.processID = false, peer.NewProcessID(batch.Number)
 			gateway.IsSuperseded.Store(false)
 		}
@@ -123,6 +126,24 @@ func (gateway *gateway) trackEarlierGateway(state *recordState, records peer.Own
 		}
 	}
 	gateway.AwaitsEarlierEntries.Store(state.awaited != nil)
+}
+
+// computeSilenceTimeout returns the time after which another gateway of the member counts as stopped.
+func computeSilenceTimeout(batch *chain.Batch) time.Duration {
+	return batch.GetRequestTimeout() + refreshPeriodCount*batch.Parameters.GetPeriod()
+}
+
+// hasSuccessorStopped asks the active gateway. Without one, the member signs no shard, which its pending entries may need.
+func (gateway *gateway) hasSuccessorStopped(ctx context.Context, state *recordState) bool {
+	latest, startTime := gateway.Chain.GetLatest(), time.Now()
+	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*latest.Parameters.GetPeriod())
+	defer cancel()
+	if gateway.Peers.ProbeActiveGateway(ctx) {
+		state.unreachedSince = time.Time{}
+	} else if state.unreachedSince.IsZero() {
+		state.unreachedSince = startTime
+	}
+	return !state.unreachedSince.IsZero() && time.Since(state.unreachedSince) >= computeSilenceTimeout(latest)
 }
 
 func (gateway *gateway) refreshRecords(ctx context.Context) bool {
@@ -180,11 +201,11 @@ func (gateway *gateway) waitForPredecessor(ctx context.Context) {
 	defer gateway.AwaitsPredecessor.Store(false)
 	latest := gateway.Chain.GetLatest()
 	period := latest.Parameters.GetPeriod()
-	ctx, cancel := context.WithTimeout(ctx, latest.GetRequestTimeout()+refreshPeriodCount*period)
+	ctx, cancel := context.WithTimeout(ctx, computeSilenceTimeout(latest))
 	defer cancel()
 	for ; ctx.Err() == nil && !gateway.IsSuperseded.Load(); channels.WaitForDelay(ctx, period/2) {
 		isRefreshed := gateway.refreshRecords(ctx)
-		if records := gateway.Peers.FindOwnRecords(); isRefreshed && (records.Predecessor == nil || records.FindSecondary(records.Predecessor.ProcessID) != nil) {
+		if records := gateway.Peers.FindOwnRecords(); isRefreshed && !records.MayPredecessorTakeEntries() {
 			return
 		}
 	}

@@ -175,6 +175,23 @@ func TestRotationDoesNotReactivateGatewayThatWasCutOff(t *testing.T) {
 	})
 }
 
+func TestRestartedGatewayTakesOverFromStoppedSuccessorThatSealsNeed(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[1]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		c.firms[2].stopGateway()
+		c.firms[3].stopGateway()
+		require.Empty(c, first.postNewEntries(1, 1))
+		second.startGateway()
+		c.waitUntil("the first gateway is superseded", func() bool { return first.getStatus().State == document.GatewaySuperseded })
+		second.stopGateway()
+		first.stopGateway()
+		c.startAndWait(first, c.firms[2])
+		c.checkStreams()
+	})
+}
+
 func TestRotationDuringDrainKeepsOrder(t *testing.T) {
 	const handoverBatch = 20
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }

@@ -172,9 +172,11 @@ func (chain *Chain) WaitForBatch(ctx context.Context, number uint64) (*Batch, er
 		}
 	}
 	certificate, err := chain.Node.GetCertificate(ctx, number)
-	// The node of a former member stays at its handover, and fetches none of the certificates that it has missed.
-	if latest := chain.GetLatest(); IsPruned(err) || err != nil && latest.Verifier.IsHandover(latest.Header) {
-		certificate, err = chain.FetchPruned(ctx, number)
+	// A gap at the node can last: its peers may have pruned it, and a former member's node repairs none.
+	if nodeErr := err; nodeErr != nil && ctx.Err() == nil {
+		if certificate, err = chain.FetchPruned(ctx, number); err != nil && !IsPruned(nodeErr) {
+			err = fmt.Errorf("%w; from peers: %s", nodeErr, err.Error())
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("get the certificate of batch=%d: %w", number, err)

@@ -78,6 +78,8 @@ func (services *Services) CheckProgress() error {
 		return signingErr
 	case !services.HasPassedFence():
 		return fmt.Errorf("gateway has applied_batch=%d, expected a batch from after its start", appliedBatch)
+	case services.IsSuperseded.Load():
+		return errors.New("the gateway was superseded before its restart, and first delivers its pending entries")
 	case services.AwaitsPredecessor.Load():
 		return errors.New("an earlier gateway of this member may still take entries")
 	case appliedBatch+MaxLagBatchCount < latest.Number:

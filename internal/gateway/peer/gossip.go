@@ -67,7 +67,15 @@ func (network *Network) RunGossip(ctx context.Context) {
 }
 
 // needsBootstrap is false once the gateway is connected to a quorum. Any two such gateways share an honest peer, through which records spread.
+// That does not hold across member sets, so it stays true while the stream precedes a handover whose leavers may be the only holders of a batch.
 func (network *Network) needsBootstrap() bool {
+	for _, handover := range slices.Backward(network.options.Trust.ListHandovers()) {
+		if handover.Certificate.Header.Batch <= network.options.GetAppliedBatch() {
+			break
+		} else if removed := handover.Update.Removed; len(removed) > 0 && !slices.Contains(removed, network.options.Member) {
+			return true
+		}
+	}
 	return network.CountPeers()+1 < network.options.Trust.GetLatestVerifier().QuorumSize
 }
 

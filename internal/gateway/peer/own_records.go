@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
@@ -23,6 +24,25 @@ func (records OwnRecords) FindSecondary(processID uint64) *Record {
 		return &records.Secondaries[index]
 	}
 	return nil
+}
+
+// MayPredecessorTakeEntries is false once that process has signed a secondary record since Active. An earlier one may be from a rotation.
+func (records OwnRecords) MayPredecessorTakeEntries() bool {
+	if records.Predecessor == nil {
+		return false
+	}
+	secondary := records.FindSecondary(records.Predecessor.ProcessID)
+	return secondary == nil || secondary.Batch < records.Active.Batch
+}
+
+// ProbeActiveGateway reports whether another gateway of this member answers at the address of the active record.
+func (network *Network) ProbeActiveGateway(ctx context.Context) bool {
+	active := network.directory.findRecords(network.options.Member).active
+	if active == nil || active.Address == network.credential.Load().record.Address {
+		return false
+	}
+	_, err := network.callAddress(ctx, network.getLink(active.Member).transport, active.Address, postRecords, 0, nil, maxRecordListSize)
+	return err == nil || errors.As(err, new(*supersededError))
 }
 
 // FindOwnRecords returns what the directory holds. It asks no peer.
