@@ -17,3 +17,7 @@ It [halts](bug-backfill-ignores-forged-handover.md) once its back-fill reaches t
 **Tests.** `handoverlog.StoredHandoverHashExcludesForgery`, `node.NodeDoesNotVoteBelowStoredSetNumber`, `node.SignerHasStoredSetNumber`.
 
 **Cost.** A restored node fetches its handovers before its first batch.
+
+**Ideas for the rest (reasoned, not built).** The first certificate of the next set names the real handover, but nodes prune it, and past handovers have none stored.
+Requiring it needs a version in the member set and a new file and message, and leaves every earlier handover exposed. Halting on `f + 1` peers with another handover lets `f` liars and one misled node halt the rest.
+Neither helps while the node hears only the forgers, who can as well hand over to a set of their own.
