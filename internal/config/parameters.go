@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -47,10 +48,10 @@ func ComputeTimeBound(format protocol.Format, roundTrip time.Duration) time.Dura
 // ComputeFullPaceRoundTrip returns the longest round trip at which every slot has a batch. It may be negative.
 func ComputeFullPaceRoundTrip(parameters protocol.Parameters) time.Duration {
 	if parameters.Format != protocol.FormatV1 {
-		return computeRoundTripCapacity(parameters)
+		return min(computeRoundTripCapacity(parameters), computeSealedRoundTrip(parameters))
 	}
 	delayBound := (time.Duration(parameters.MaxTimeErrorMillis) * time.Millisecond * 7 / 10).Round(time.Millisecond)
-	return min(delayBound-processingTime, ComputeMaxRoundTrip(parameters))
+	return min(delayBound-processingTime, ComputeMaxRoundTrip(parameters), computeSealedRoundTrip(parameters))
 }
 
 // ComputeMaxRoundTrip returns the longest round trip at which no coordinator can pass over a ticket:
@@ -62,6 +63,16 @@ func ComputeMaxRoundTrip(parameters protocol.Parameters) time.Duration {
 // computeRoundTripCapacity returns the longest round trip at which a batch's three trips fit in 0.9 periods.
 func computeRoundTripCapacity(parameters protocol.Parameters) time.Duration {
 	return (parameters.GetPeriod() * 3 / 5).Truncate(time.Millisecond)
+}
+
+// computeSealedRoundTrip returns the longest round trip that a seal lag of 1 allows, and no limit for a higher one. No anchor is chained then, so
+// a batch's four trips and its seal's trip must fit in 0.9 periods, and so must the lead and the trips of the certificate and the seal.
+func computeSealedRoundTrip(parameters protocol.Parameters) time.Duration {
+	if parameters.SealLag > 1 {
+		return math.MaxInt64
+	}
+	usable := parameters.GetPeriod() * 9 / 10
+	return min(usable*2/5, usable-parameters.GetRoundLead()).Truncate(time.Millisecond)
 }
 
 // BuildParameters returns parameters that have passed [CheckParameters].
@@ -110,6 +121,9 @@ func CheckParameters(parameters protocol.Parameters, maxRoundTrip time.Duration)
 	case maxRoundTrip > ComputeMaxRoundTrip(parameters):
 		return fmt.Errorf("period is %s, expected at least %s for a round trip of %s: with a shorter one, a coordinator can choose the leader",
 			period, time.Duration((roundTripMillis*15+6)/7)*time.Millisecond, maxRoundTrip)
+	case maxRoundTrip > computeSealedRoundTrip(parameters):
+		return fmt.Errorf("max round trip is %s, expected at most %s with seal_lag=1 round_lead_ms=%d: slots would lack a batch, and seals would be void; choose a shorter lead, a longer period or, at genesis, a higher seal lag",
+			maxRoundTrip, max(0, computeSealedRoundTrip(parameters)), parameters.RoundLeadMillis)
 	case bound < minBound:
 		return fmt.Errorf("max time error is %s, expected at least %s: a proposal would be older than that when it arrives, and every batch would need retries",
 			bound, minBound)

@@ -34,3 +34,22 @@ func TestCheckParametersAtEachLimit(t *testing.T) {
 		require.Equal(t, test.expected, CheckParameters(parameters, time.Duration(test.roundTripMillis)*time.Millisecond) == nil, "%+v", test)
 	}
 }
+
+func TestSealLagOfOneLimitsRoundTripAndLead(t *testing.T) {
+	options := ParameterOptions{Period: 500 * time.Millisecond, EpochLength: 8, SealLag: 1, Format: protocol.FormatV2, MaxRoundTrip: 180 * time.Millisecond}
+	parameters, err := options.BuildParameters()
+	require.NoError(t, err)
+	require.EqualValues(t, 270, parameters.RoundLeadMillis)
+	require.Equal(t, options.MaxRoundTrip, ComputeFullPaceRoundTrip(parameters))
+
+	distant, early := options, options
+	distant.MaxRoundTrip, early.RoundLead = 181*time.Millisecond, new(271*time.Millisecond)
+	for _, refused := range []ParameterOptions{distant, early} {
+		_, err := refused.BuildParameters()
+		require.ErrorContains(t, err, "seal_lag=1")
+	}
+	for _, period := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, time.Minute} {
+		_, err := ParameterOptions{Period: period, EpochLength: 8, SealLag: 1, Format: protocol.FormatV2}.BuildParameters()
+		require.NoError(t, err, "the defaults must work at period=%s", period)
+	}
+}

@@ -14,6 +14,10 @@ func (options ParameterOptions) upgradeFormat(parameters protocol.Parameters) (p
 		roundTrip = min(protocol.DefaultMaxRoundTripMillis*time.Millisecond, ComputeSupportedRoundTrip(parameters))
 	}
 	parameters = parameters.UpgradeFormat(uint32((roundTrip + time.Millisecond - 1).Milliseconds()))
+	// The default lead leaves a seal its time.
+	if maxLead := options.Period*9/10 - parameters.GetMaxRoundTrip(); parameters.SealLag == 1 {
+		parameters.RoundLeadMillis = min(parameters.RoundLeadMillis, uint32(max(0, maxLead.Milliseconds())))
+	}
 	if lead := options.RoundLead; lead != nil {
 		if *lead < 0 || *lead >= options.Period || *lead%time.Millisecond != 0 {
 			return parameters, fmt.Errorf("round lead is %s, expected whole milliseconds from 0 to less than the period of %s", lead, options.Period)
@@ -26,7 +30,7 @@ func (options ParameterOptions) upgradeFormat(parameters protocol.Parameters) (p
 
 // ComputeSupportedRoundTrip returns the round trip that parameters state or imply, limited to what their period allows.
 func ComputeSupportedRoundTrip(parameters protocol.Parameters) time.Duration {
-	return min(parameters.GetMaxRoundTrip(), ComputeMaxRoundTrip(parameters))
+	return min(parameters.GetMaxRoundTrip(), ComputeMaxRoundTrip(parameters), max(0, computeSealedRoundTrip(parameters)))
 }
 
 // CheckSealWindow returns nil unless parameters turn gateways on and leave a leader too little time to seal.

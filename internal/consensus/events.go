@@ -141,7 +141,7 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		e.recovery.HandleReport(sender, body)
 	case *wire.ClockNotice:
 		if body.Round == m.Round && sender == m.GetCoordinatorPeer() {
-			e.voter.TimeFailure = ReasonClockDisagreement
+			e.voter.NoteTimeFailure(ReasonClockDisagreement)
 		}
 	}
 }

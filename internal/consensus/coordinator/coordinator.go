@@ -91,7 +91,7 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 		selected = selectWindow(submissions, getAnchorTime, rule.GetMaxSpan(), m.Verifier.QuorumSize)
 	}
 	median := protocol.ComputeMedianTime(selected)
-	timeUnixMillis = c.chooseTime(median, rule)
+	timeUnixMillis = c.chooseTime(median, c.estimateLatestClock(submissions, selected), rule)
 	isUsable := len(selected) >= m.Verifier.QuorumSize && rule.FitsMedian(timeUnixMillis, median)
 	// Among the first quorum, faulty members and one wrong clock can set the median. If it is far from this member's anchor,
 	// more anchors correct it. A time that this member's clock has passed since is not far: in a retry it enters the round first.
@@ -110,11 +110,27 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 	return selected, timeUnixMillis
 }
 
-// chooseTime returns the earliest time from median on that is still fresh when the header arrives, one phase timeout from now.
-// It leaves half the time bound for the voters' clocks, unless that alone would leave the slot of median without a batch.
-func (c *Coordinator) chooseTime(median int64, rule safety.TimeRule) (timeUnixMillis int64) {
+// estimateLatestClock returns the reading for which a header must be fresh. After several failed attempts that is the fastest clock of selected, whose
+// vote a bare quorum needs. Before them it is this member's own, so that a faulty member's anchor delays no batch.
+func (c *Coordinator) estimateLatestClock(submissions []*submission, selected []protocol.Anchor) (unixMillis int64) {
 	m := c.member
-	minFreshTime := m.Now.GetUnixMillis() + max(m.GetPhaseTimeout(m.GetAttempt()), c.estimateProposalDelay()).Milliseconds() - rule.MaxErrorMillis
+	if unixMillis = m.Now.GetUnixMillis(); !m.HasGrownAllowance() || len(selected) == 0 {
+		return unixMillis
+	}
+	latestTime := slices.MaxFunc(selected, func(a, b protocol.Anchor) int { return cmp.Compare(a.TimeUnixMillis, b.TimeUnixMillis) }).TimeUnixMillis
+	for _, held := range submissions {
+		if getAnchorTime(held) <= latestTime {
+			unixMillis = max(unixMillis, getClockOffset(held)+m.Now.Monotonic.Milliseconds())
+		}
+	}
+	return unixMillis
+}
+
+// chooseTime returns the earliest time from median on that is still fresh for clock when the header arrives, one phase timeout from now.
+// It leaves half the time bound for the voters' clocks, unless that alone would leave the slot of median without a batch.
+func (c *Coordinator) chooseTime(median, clock int64, rule safety.TimeRule) (timeUnixMillis int64) {
+	m := c.member
+	minFreshTime := clock + max(m.GetPhaseTimeout(m.GetAttempt()), c.estimateProposalDelay()).Milliseconds() - rule.MaxErrorMillis
 	freshTime := minFreshTime + rule.MaxErrorMillis/2
 	// On a local network this member forms the certificates itself, so its samples omit the queues that a header passes.
 	if !m.IsLocalNetwork || m.GetQueueingDelay() <= m.ScalePeriod(0.5) {

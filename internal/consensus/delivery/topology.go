@@ -258,8 +258,10 @@ func (t *Topology) IsServed(peer *local.Peer) bool {
 
 func (t *Topology) isInReach(peer *local.Peer) bool {
 	m := t.member
+	// A coordinator at another site leaves this group to its collectors, even if they count their network as local.
+	needsForwarding := !m.IsLocalNetwork || t.HasGroups() && !m.GetCoordinatorPeer().IsNear()
 	// A subscription also covers the last certificate of its epoch, with which the next epoch has begun.
-	return peer.IsLinked() && peer != m.Self && t.isInGroup(peer) && (peer.IsNear() && !m.IsLocalNetwork || t.peers.GetState(peer).servedEpoch >= m.Head.Header.EpochStart)
+	return peer.IsLinked() && peer != m.Self && t.isInGroup(peer) && (peer.IsNear() && needsForwarding || t.peers.GetState(peer).servedEpoch >= m.Head.Header.EpochStart)
 }
 
 // SendAnswer follows AdmitAnswer. The first answer takes the TLS link, because a path may drop every datagram of body's size.

@@ -35,6 +35,9 @@ const (
 	stampLeadStep       = 0.1
 	maxStampLead        = 0.6
 	stampLeadDecayCount = 256
+	// A run of minTimelyRunLength timely roots suggests that a fault has passed, and quickDecayCount then undo a step.
+	// That length doubles, up to stampLeadDecayCount, whenever a root misses during the quick decay.
+	minTimelyRunLength, quickDecayCount = 16, 6
 )
 
 // maxRecentHeaderAge, in periods, tells a late certificate from those of a member that is catching up.
@@ -88,9 +91,11 @@ type Stamps struct {
 	// source may be nil.
 	source StampSource
 	// lead is in periods.
-	lead      float64
-	next      batchStamps
-	certified *certifiedStamps
+	lead float64
+	// timelyCount is the length of the current run of timely roots, and doublingCount how often the required one has doubled.
+	timelyCount, doublingCount int
+	next                       batchStamps
+	certified                  *certifiedStamps
 	// chained holds the cuts for chainedBatch that precede its parent's certificate.
 	chained      batchStamps
 	chainedBatch uint64
@@ -210,9 +215,30 @@ func (s *Stamps) reportResult() {
 	result.IsPathFromAudit = result.StampPath != nil && result.StampPath == stamps.auditedPath
 	result.IsStampRootIgnored = result.StampPath == nil && stamps.earlyRound == header.Round && result.Certificate.VoteRound == header.Round
 	if result.StampPath != nil {
-		s.lead = max(0, s.lead-stampLeadStep/stampLeadDecayCount)
+		s.decayLead()
 	} else if stamps.earlyRound >= header.Round && result.Certificate.VoteRound == header.Round && stamps.hadFullLead || stamps.isAwaitingCut && result.IsOnSchedule {
-		s.lead = min(s.lead+stampLeadStep, maxStampLead)
+		s.raiseLead()
 	}
 	s.certified, s.member.Actions.StampResults = nil, append(s.member.Actions.StampResults, result)
+}
+
+func (s *Stamps) isDecayingQuickly() bool {
+	return s.timelyCount > minTimelyRunLength<<s.doublingCount
+}
+
+func (s *Stamps) decayLead() {
+	decayCount := stampLeadDecayCount
+	if s.timelyCount++; s.isDecayingQuickly() {
+		decayCount = quickDecayCount
+	}
+	if s.lead = max(0, s.lead-stampLeadStep/float64(decayCount)); s.timelyCount > 2*stampLeadDecayCount {
+		s.doublingCount = 0
+	}
+}
+
+func (s *Stamps) raiseLead() {
+	if s.isDecayingQuickly() && minTimelyRunLength<<s.doublingCount < stampLeadDecayCount {
+		s.doublingCount++
+	}
+	s.lead, s.timelyCount = min(s.lead+stampLeadStep, maxStampLead), 0
 }

@@ -14,11 +14,13 @@ import (
 
 const (
 	// baseAttemptCount attempts at a batch have the base allowance. Each further one doubles it, up to maxAllowancePeriodCount
-	// periods or maxAllowanceRoundTripCount round trips, whichever is longer.
+	// periods, maxAllowanceRoundTripCount round trips or half the time bound, whichever is longest.
 	baseAttemptCount           = 4
 	maxAllowancePeriodCount    = 4
 	maxAllowanceRoundTripCount = 2
 	maxDoublingCount           = 16
+	// In version 2, a time bound counts for the base allowance only up to the period or minCountedErrorMillis.
+	minCountedErrorMillis = 250
 )
 
 // TimeRule holds the limits on the time of a new header in one attempt. All times are Unix milliseconds.
@@ -35,14 +37,19 @@ type TimeRule struct {
 func NewTimeRule(parameters protocol.Parameters, attempt uint64, roundTrip time.Duration) TimeRule {
 	maxError, period := int64(parameters.MaxTimeErrorMillis), int64(parameters.PeriodMillis)
 	base, doublingCount := max(maxError, period/2)/2, min(max(attempt, baseAttemptCount)-baseAttemptCount, maxDoublingCount)
-	return TimeRule{
-		MaxErrorMillis: maxError, LeadMillis: int64(parameters.RoundLeadMillis),
-		AllowanceMillis: min(base<<doublingCount, max(base, maxAllowancePeriodCount*period, maxAllowanceRoundTripCount*roundTrip.Milliseconds())),
+	maxAllowance := max(base, maxAllowancePeriodCount*period, maxAllowanceRoundTripCount*roundTrip.Milliseconds())
+	// Timeouts and the hold of a postdated header follow the allowance. Only version 1 declares its network's delay through the bound.
+	if parameters.Format != protocol.FormatV1 {
+		base = min(base, max(period, minCountedErrorMillis)/2)
 	}
+	return TimeRule{MaxErrorMillis: maxError, LeadMillis: int64(parameters.RoundLeadMillis), AllowanceMillis: min(base<<doublingCount, maxAllowance)}
 }
 
 // GetAttempt returns the number of the current attempt at the next batch, on which all members in a round agree.
 func (view *View) GetAttempt() uint64 { return view.Round - view.Head.Header.Round }
+
+// HasGrownAllowance reports whether so many attempts at the next batch have failed that its allowance doubles.
+func (view *View) HasGrownAllowance() bool { return view.GetAttempt() > baseAttemptCount }
 
 // GetTimeRule returns the rule of the current attempt for a caller that measures no round trip.
 func (view *View) GetTimeRule() TimeRule {

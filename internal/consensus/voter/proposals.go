@@ -177,7 +177,7 @@ func (v *Voter) checkNewHeader(current *attempt) bool {
 		}
 	}
 	if current.refusal = v.checkTime(current, header.TimeUnixMillis); current.refusal != "" {
-		v.TimeFailure = current.refusal
+		v.NoteTimeFailure(current.refusal)
 		return false
 	}
 	verdict := v.payload.CheckHeader(&current.Review)

@@ -64,6 +64,9 @@ type Voter struct {
 	// IsArchiveFailing extends that limit to skip votes, whose certificates the member could not store either.
 	IsArchiveFailing bool
 
+	// disagreementRound is the latest round that failed with ReasonClockDisagreement.
+	disagreementRound uint64
+
 	attempt *attempt
 	votes   roundVotes
 	// ownCopies holds each peer's first proposal for its latest round, and forwarded the unread copies from collectors.
@@ -95,6 +98,19 @@ func (v *Voter) StartAttempt(isNewRound, isNewBatch bool) {
 		v.TimeFailure, v.HasFailedProposal = "", false
 		v.Clock.ConfirmClock(v.member.Now, v.member.Head.Header.TimeUnixMillis)
 	}
+}
+
+// disagreementRoundCount is for how many rounds of a batch a disagreement of clocks also explains stale headers. It exceeds a likely run of faulty coordinators.
+const disagreementRoundCount = 8
+
+// NoteTimeFailure records why the current attempt has failed on time. A header of a faulty coordinator, or of one with a slow clock, looks delayed.
+func (v *Voter) NoteTimeFailure(reason local.Reason) {
+	if reason == ReasonClockDisagreement {
+		v.disagreementRound = v.member.Round
+	} else if v.TimeFailure == ReasonClockDisagreement && v.member.Round <= v.disagreementRound+disagreementRoundCount {
+		return
+	}
+	v.TimeFailure = reason
 }
 
 // GetAnchor returns this member's anchor for the current round, or nil.
