@@ -111,17 +111,58 @@ func TestForgedCertificatesDelayNoVoteOfTheirSender(t *testing.T) {
 	c.requireProofs(c.faultyMembers)
 }
 
-func TestValidSumAmongManyForgedOnesOfItsRoundIsProved(t *testing.T) {
+// hideAmongForgeries gives the first node a commit vote of member 0 between forged sums about its round, and the second node its skip vote.
+func hideAmongForgeries(t *testing.T, laterCount int) *cluster {
+	const earlierCount = 20
 	c := newModelCluster(t, 4, 1)
-	for variant := range uint64(100) {
-		forged := c.signCurrentRound(protocol.TypePrepare, 0)
-		forged.HeaderHash = buildHash(variant)
-		relaySum(forged, c.nodes[0])
+	for variant := range uint64(earlierCount + 1 + laterCount) {
+		sum := c.signCurrentRound(protocol.TypeCommit, 0)
+		if variant != earlierCount {
+			sum.HeaderHash = buildHash(variant)
+		}
+		relaySum(sum, c.nodes[0])
 	}
-	require.Less(t, c.nodes[0].GetStatistics().RecordCount, 25)
-	relaySum(c.signCurrentRound(protocol.TypeCommit, 0), c.nodes[0])
 	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes[1])
+	return c
+}
+
+func TestValidSumAmongManyForgedOnesOfItsRoundSurvivesRestarts(t *testing.T) {
+	c := hideAmongForgeries(t, 200)
+	for range 2 {
+		c.restartNode(c.nodes[0])
+		c.runStep()
+	}
 	c.requireProofs(c.faultyMembers)
+	c.runFor(proofTimeout)
+	c.nodes[0].RequireConsistentTable(t)
+	require.Less(t, c.nodes[0].GetStatistics().RecordCount, 25)
+}
+
+// Expected failure: only a check of each signature tells the valid one from the others.
+func TestKnownIssueForgeriesDelayProofOfTheirSender(t *testing.T) {
+	c := hideAmongForgeries(t, 2000)
+	c.runFor(proofTimeout)
+	knownissue.RequireReproduced(t, !c.nodes[0].accused[0])
+	c.runFor(4 * proofTimeout)
+	require.True(t, c.nodes[0].accused[0], "the proof is late, not lost")
+}
+
+func TestSumsOverADayOldMakeRoomForAnyYoungerHalf(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	node := c.nodes[0]
+	senderQuota := c.limitTable(node)
+	for round := range uint64(senderQuota) {
+		for sender := 1; sender < 4; sender++ {
+			deliverMessage(sender, &wire.GroupSum{SignedStatement: *c.signVotes(c.buildStatement(protocol.TypeSkip, 100+round, 0), 1, 2)}, node)
+		}
+	}
+	c.clockOffset = protocol.RetentionTime
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
+	c.sendDistantVotes(4*senderQuota-2, node)
+	require.Zero(t, node.GetStatistics().EarlyEvictionCount)
+	node.RequireConsistentTable(t)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
+	c.requireProofs([]int{0})
 }
 
 // Expected failure: the votes of each new round are no flood, because an honest member sends them too.

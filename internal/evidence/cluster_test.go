@@ -37,6 +37,8 @@ type testNode struct {
 	trust        *protocol.TrustStore
 	table        *memorytable.Table
 	certificates map[uint64][]*protocol.SignedStatement
+	// headers holds the archived ones by batch.
+	headers map[uint64]*protocol.Header
 	// stored accumulates the outputs, and proofs is the stored result of ListProofs.
 	stored    evidence.Output
 	proofs    []evidence.Proof
@@ -126,6 +128,7 @@ func (c *cluster) createMachine(node *testNode) {
 				return certificate.MemberSetHash != c.trust.GetVerifier(setNumber).MemberSetHash
 			})
 		},
+		ReadHeader:     func(batch uint64) *protocol.Header { return node.headers[batch] },
 		Table:          node.table,
 		ReadUnixMillis: func() int64 { return c.verifier.StartTimeUnixMillis + (c.now + c.clockOffset).Milliseconds() },
 	})

@@ -161,7 +161,9 @@ func (d *detector) verifyQueued(queue *checkQueue) (hasMore bool) {
 	}
 	next := queue.records[position]
 	queue.records = slices.Delete(queue.records, position, position+1)
-	d.verifyRecord(next)
+	if d.verifyRecord(next); next.finishCheck != nil {
+		next.finishCheck()
+	}
 	return len(queue.records) > 0
 }
 
@@ -212,9 +214,7 @@ func (d *detector) handleVerified(r *record) {
 			d.announcer.announceRecord(current)
 		}
 	}
-	if d.compareRecord(r); r.storeVerified != nil {
-		r.storeVerified()
-	}
+	d.compareRecord(r)
 	for id := 0; r.claimants != nil && id < r.claimants.BitLen(); id++ {
 		if r.claimants.Bit(id) == 1 {
 			d.answerClaim(protocol.MemberID(id), r)

@@ -60,6 +60,22 @@ func TestSealInAnyMessageIsProvedAlsoBeforeItsHeader(t *testing.T) {
 	}
 }
 
+func TestSealWaitsForItsHeaderAcrossARestartAndAJump(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	header, holder := &protocol.Header{Batch: 5, MemberSetHash: c.verifier.MemberSetHash}, c.nodes[1]
+	c.nodes[0].HandleCommit(header)
+	for variant, node := range c.nodes[:2] {
+		seal := c.buildMessage(0, header.BuildSealStatement(buildHash(uint64(variant)))).(*wire.Seal)
+		deliverMessage(0, &wire.RelayedSeals{Seals: []wire.Seal{*seal}}, node)
+	}
+	c.restartNode(holder)
+	holder.HandleCommit(&protocol.Header{Batch: 50, MemberSetHash: c.verifier.MemberSetHash})
+	c.runFor(proofTimeout)
+	holder.RequireConsistentTable(t)
+	holder.headers = map[uint64]*protocol.Header{header.Batch: header}
+	c.requireProofs(c.faultyMembers)
+}
+
 // sendGrowingSums sends sums of the members from firstSigner on, each with one more than the last.
 func (c *cluster) sendGrowingSums(sender int, voteType protocol.StatementType, firstSigner, count int) {
 	var signers []int

@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,9 +18,6 @@ const (
 
 // maxThrottleDuration limits how long one excess keeps a sender throttled. The allowance of floodMeter limits the total.
 const maxThrottleDuration = 5 * time.Second
-
-// maxEarlySealCount limits one sender's cited seals that wait for the header of their batch.
-const maxEarlySealCount = 64
 
 // Source is the way in which a statement has arrived.
 type Source uint8
@@ -59,13 +55,13 @@ type intake struct {
 	// source is that of the current call.
 	source Source
 	// random selects the requested certificates that are checked at once.
-	random *rand.Rand
-	// earlySeals holds each sender's latest cited seals of batches whose headers the node has yet to learn.
-	earlySeals map[protocol.MemberID][]Carried
-	// retriedSetNumber is the first member set that may have entries in unknownSetIndex, which retryJob reads from retriedSequence on.
-	retriedSetNumber uint32
-	retriedSequence  uint64
-	retryJob         job
+	random     *rand.Rand
+	earlySeals sealScan
+	// retriedSetNumber is the first member set that may have entries in unknownSetIndex, which retryJob reads from
+	// retriedSequence on. It stops at retriedEnd, because a retry may add an entry that waits for a check.
+	retriedSetNumber            uint32
+	retriedSequence, retriedEnd uint64
+	retryJob                    job
 }
 
 func (in *intake) addCarried(now time.Duration, source Source, from protocol.MemberID, statements []Carried) {
@@ -90,33 +86,10 @@ func (in *intake) isOwn(signed *protocol.SignedStatement) bool {
 	return signed.Signers.CountMembers() == 1 && (verifier == nil || verifier.MemberSet.ListIDs(signed.Signers)[0] == in.config.Self)
 }
 
-// addCitedSeal takes a seal as one of the certified header of its batch, as the voting rules do.
-func (in *intake) addCitedSeal(from protocol.MemberID, cited Carried) {
-	if cited.isDue {
-		cited.batch, cited.isDue = cited.batch-uint64(in.proofs.latest.MemberSet.Parameters.SealLag), false
-	}
-	if header := in.chain.findHeader(cited.batch); header != nil {
-		in.addReceived(&Received{From: from, CitedSigner: &header.Leader, Statement: header.BuildSealStatement(cited.seal.Digest), Signature: padSignature(cited.seal.Signature)})
-	} else if head := in.chain.getHead(); (head == nil || cited.batch > head.Batch) && !slices.Contains(in.earlySeals[from], cited) {
-		in.earlySeals[from] = appendBounded(in.earlySeals[from], cited, maxEarlySealCount)
-	}
-}
-
-// retryEarlySeals takes the seals whose headers the node has learned since their arrival.
-func (in *intake) retryEarlySeals() {
-	head := in.chain.getHead()
-	for _, from := range slices.Sorted(maps.Keys(in.earlySeals)) {
-		if seals := in.earlySeals[from]; head != nil && slices.ContainsFunc(seals, func(cited Carried) bool { return cited.batch <= head.Batch }) {
-			delete(in.earlySeals, from)
-			in.addCarried(in.now, SourceDelayed, from, seals)
-		}
-	}
-}
-
 func (in *intake) addReceived(received *Received) {
 	verifier, err := in.config.Trust.FindVerifier(received.Statement.MemberSetHash)
 	if err != nil {
-		in.addUnknown(received)
+		in.addUnknown(received, true)
 		return
 	}
 	s := getSubject(verifier, &received.Statement)
@@ -135,15 +108,22 @@ func (in *intake) addReceived(received *Received) {
 	}
 }
 
-// addUnknown stores a statement of a member set that the node has yet to learn, unless the table has it already.
-func (in *intake) addUnknown(received *Received) {
-	in.chargeEntry(received.From)
-	if in.config.Table.GetValue(received.buildDigestKey()) != nil {
-		return
+// addUnknown stores a statement that has to wait. It returns the entry's key, or nil if the table has it already.
+func (in *intake) addUnknown(received *Received, isUnusual bool) (key []byte) {
+	if isUnusual {
+		in.chargeEntry(received.From)
 	}
-	in.chargeAllowance(received.From)
-	in.store.addUnknown(received)
+	if in.config.Table.GetValue(received.buildDigestKey()) != nil {
+		return nil
+	}
+	if isUnusual {
+		in.chargeAllowance(received.From)
+	} else if in.isMetered() {
+		in.floods.chargeRetained(received.From)
+	}
+	key = in.store.addUnknown(received)
 	in.retention.enforceQuota()
+	return key
 }
 
 // chargeEntry postpones the end of [Machine.IsThrottled] for sender, if it has exceeded its rate.
@@ -251,14 +231,17 @@ func (in *intake) verifyNow(r *record) (isChecked bool) {
 	return true
 }
 
-// retryUnknown takes one statement of a member set that the node has learned since its arrival.
+// retryUnknown takes one statement of a member set that the node has learned since its arrival, or whose check an earlier process has left.
 func (in *intake) retryUnknown() (hasMore bool) {
 	verifier := in.config.Trust.GetVerifier(in.retriedSetNumber)
 	if verifier == nil {
 		return false
 	}
 	in.scheduler.cost += scanCost
-	received, sequence := in.store.takeUnknown(verifier.MemberSetHash, in.retriedSequence)
+	if in.retriedSequence == 0 {
+		in.retriedEnd = in.store.nextSequence
+	}
+	received, sequence := in.store.takeUnknown(verifier.MemberSetHash, in.retriedSequence, in.retriedEnd)
 	if in.retriedSequence = sequence; received == nil {
 		in.retriedSetNumber++
 		return true

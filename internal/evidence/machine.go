@@ -31,7 +31,9 @@ type Config struct {
 	// ReadCertificates returns the archived certificates
 	// of a round. They may lag HandleCertificate by recentDistance rounds.
 	ReadCertificates func(setNumber uint32, round uint64) []*protocol.SignedStatement
-	Table            Table
+	// ReadHeader, unless nil, returns the archived header of a batch, or nil.
+	ReadHeader func(batch uint64) *protocol.Header
+	Table      Table
 	// ReadUnixMillis returns the wall clock. A wrong value loses nothing.
 	ReadUnixMillis func() int64
 }
@@ -110,7 +112,7 @@ func New(config Config) *Machine {
 	m.intake = &intake{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, detector: m.detector, classifier: m.classifier,
 		floods: m.floods, checkQuota: newQuota(config.Trust), readyAt: make(map[protocol.MemberID]time.Duration), checkReadyAt: make(map[protocol.MemberID]time.Duration),
-		random: rand.New(rand.NewChaCha8(sha256.Sum256(config.Secret[:]))), earlySeals: make(map[protocol.MemberID][]Carried),
+		random: rand.New(rand.NewChaCha8(sha256.Sum256(config.Secret[:]))),
 	}
 	m.forks = &forkTracker{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer, reporters: make(map[protocol.MemberID]bool),
@@ -128,6 +130,7 @@ func New(config Config) *Machine {
 
 	m.detector.suspectJob.performStep = m.detector.verifySuspect
 	m.detector.comparisonJob.performStep = m.detector.compareNextRecord
+	m.intake.earlySeals.job.performStep = m.intake.retryNextSeal
 	m.intake.retryJob.performStep = m.intake.retryUnknown
 	m.adoptMemberSet()
 	return m

@@ -72,13 +72,26 @@ func (policy *retention) enforceQuota() {
 	}
 }
 
+// evictOldest spares a sender's entry of the last protocol.RetentionTime while any sum is older. Sums fill most of the table
+// of a network with sites, so a liar must then displace days of them before it reaches its own half.
 func (policy *retention) evictOldest(id protocol.MemberID) {
-	key := policy.store.findOldestKey(id)
+	store := policy.store
+	isOld := func(entry *storedEntry) bool {
+		return policy.config.ReadUnixMillis()-entry.receivedAtUnixMillis >= protocol.RetentionTime.Milliseconds()
+	}
+	key := store.findOldestKey(id)
 	if key == nil {
 		return
 	}
-	receivedAtUnixMillis := policy.store.removeEntry(id, key)
-	if policy.config.ReadUnixMillis()-receivedAtUnixMillis >= protocol.RetentionTime.Milliseconds() {
+	isEarly := !isOld(store.readEntry(key))
+	if isEarly && id != nodeOwner {
+		if sumKey := store.findOldestSumKey(); sumKey != nil {
+			if sum := store.readEntry(sumKey); sum.received != nil && isOld(sum) {
+				id, key, isEarly = sum.received.From, sumKey, false
+			}
+		}
+	}
+	if store.removeEntry(id, key); !isEarly {
 		return
 	}
 	policy.statistics.EarlyEvictionCount++

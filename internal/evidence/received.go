@@ -22,6 +22,11 @@ func (received *Received) isPartialAbstention() bool {
 	return received.Statement.Type == protocol.TypeAbstain && (received.Certificate == nil || !received.Certificate.IsCertificate())
 }
 
+// isPartialSum reports whether received is a relayed vote, or a sum of votes below their threshold.
+func (received *Received) isPartialSum() bool {
+	return received.Certificate != nil && received.Statement.Type.IsVote() && !received.Certificate.IsCertificate()
+}
+
 // The tags of an encoded [Received].
 const (
 	receivedFirstHand uint8 = iota

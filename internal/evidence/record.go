@@ -81,8 +81,8 @@ type record struct {
 	claimants *big.Int
 	// counterpart, while the record is unverified, is one that conflicts with it. It makes the check proceed although either has left the store.
 	counterpart *record
-	// storeVerified, if set, adds the record to the store once its check has succeeded.
-	storeVerified func()
+	// finishCheck is set while the record waits outside its subject. It follows the record's turn in a queue of checks.
+	finishCheck func()
 	// sequence orders the entries by arrival. It is 0 for a record that is not in the store.
 	sequence uint64
 	// state, backlogSequence and receivedAtUnixMillis are as in [storedEntry].
@@ -129,7 +129,7 @@ func (r *record) getOwnerID() protocol.MemberID {
 
 // needsCheck reports whether nothing would repeat the queued check of r.
 func (r *record) needsCheck() bool {
-	return r.verified == nil && !r.isInvalid && (r.hasCounterpart() || !r.isRemoved && (r.isSuspect || r.isAnnouncementDue || r.storeVerified != nil))
+	return r.verified == nil && !r.isInvalid && (r.hasCounterpart() || !r.isRemoved && (r.isSuspect || r.isAnnouncementDue || r.finishCheck != nil))
 }
 
 func (r *record) hasCounterpart() bool { return r.counterpart != nil && !r.counterpart.isInvalid }

@@ -21,22 +21,15 @@ const (
 	requestedSampleInterval = 64
 )
 
-// isPartialSum reports whether r is a relayed vote, or a sum of votes below their threshold.
-func (r *record) isPartialSum() bool {
-	return r.relayed != nil && r.statement.Type.IsVote() && !r.relayed.Certificate.IsCertificate()
-}
+func (r *record) isPartialSum() bool { return r.relayed != nil && r.relayed.isPartialSum() }
 
 func (in *intake) admitRelayed(added *record, isLate bool) {
-	sender := added.relayed.From
-	held := in.listRelayed(added.getSubject(), sender)
+	held := in.listRelayed(added.getSubject(), added.relayed.From)
 	switch {
 	case added.isInvalid:
 		return
 	case len(held) >= maxSubjectEntryCount && added.verified == nil:
-		in.chargeEntry(sender)
-		in.chargeAllowance(sender)
-		added.storeVerified = func() { in.classifier.addPending(added, isLate) }
-		in.detector.queueVerification(sender, added)
+		in.deferRecord(added, isLate)
 		return
 	case added.isPartialSum():
 		in.replaceSums(added, held)
@@ -46,6 +39,23 @@ func (in *intake) admitRelayed(added *record, isLate bool) {
 	if !added.isInvalid {
 		in.classifier.addPending(added, isLate)
 	}
+}
+
+// deferRecord stores added where it is not compared, until its check.
+func (in *intake) deferRecord(added *record, isLate bool) {
+	sender, key := added.relayed.From, in.addUnknown(added.relayed, true)
+	if key == nil {
+		return
+	}
+	added.finishCheck = func() {
+		if in.config.Table.GetValue(key) != nil {
+			in.store.removeEntry(sender, key)
+		}
+		if added.finishCheck = nil; added.verified != nil {
+			in.classifier.addPending(added, isLate)
+		}
+	}
+	in.detector.queueVerification(sender, added)
 }
 
 // replaceSums removes the sums in held that added contains, if those are worth its check. An unverified added could be a forged superset.

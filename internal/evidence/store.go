@@ -78,7 +78,9 @@ type store struct {
 	loadedCount int
 
 	nextSequence uint64
-	owners       map[protocol.MemberID]*owner
+	// oldestSumSequence is like [owner.oldestSequence] for sumIndex.
+	oldestSumSequence uint64
+	owners            map[protocol.MemberID]*owner
 	// ownerList makes iteration over owners deterministic.
 	ownerList  []*owner
 	entryCount int
@@ -243,8 +245,8 @@ func (s *store) removeRecord(removed *record) {
 	}
 }
 
-// removeEntry takes a key in entryIndex or unknownSetIndex. It returns when that entry was received.
-func (s *store) removeEntry(ownerID protocol.MemberID, entryKey []byte) (receivedAtUnixMillis int64) {
+// removeEntry takes a key in entryIndex or unknownSetIndex.
+func (s *store) removeEntry(ownerID protocol.MemberID, entryKey []byte) {
 	sequence := parseLastNumber(entryKey)
 	held := s.active[sequence]
 	delete(s.active, sequence)
@@ -258,16 +260,18 @@ func (s *store) removeEntry(ownerID protocol.MemberID, entryKey []byte) (receive
 	if held != nil {
 		held.isRemoved = true
 		if !held.isWritten {
-			return held.receivedAtUnixMillis
+			return
 		}
 	}
 	written := s.deleteStateKey(entryKey)
 	if entryKey[0] == unknownSetIndex && written.received != nil {
 		s.table.DeleteValue(written.received.buildDigestKey())
 	}
+	if sumKey := written.buildSumKey(entryKey); sumKey != nil {
+		s.table.DeleteValue(sumKey)
+	}
 	s.table.DeleteValue(entryKey)
 	s.table.DeleteValue(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence))
-	return written.receivedAtUnixMillis
 }
 
 // deleteStateKey returns the written entry of entryKey.
@@ -285,6 +289,9 @@ func (s *store) writeEntry(ownerID protocol.MemberID, entryKey []byte, entry *st
 		s.deleteStateKey(entryKey)
 	} else {
 		s.table.PutValue(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence), entryKey)
+		if sumKey := entry.buildSumKey(entryKey); sumKey != nil {
+			s.table.PutValue(sumKey, entryKey)
+		}
 	}
 	if stateValue := entry.buildStateValue(entryKey); stateValue != nil {
 		s.table.PutValue(entry.buildStateKey(sequence), stateValue)
@@ -292,23 +299,24 @@ func (s *store) writeEntry(ownerID protocol.MemberID, entryKey []byte, entry *st
 	s.table.PutValue(entryKey, codec.Encode(entry))
 }
 
-// addUnknown stores a statement of a member set that the node has yet to learn, in its sender's quota.
-func (s *store) addUnknown(received *Received) {
+// addUnknown stores a statement that the node cannot compare yet, in its sender's quota. It returns the entry's key.
+func (s *store) addUnknown(received *Received) []byte {
 	entry := &storedEntry{state: stateExpected, receivedAtUnixMillis: s.config.ReadUnixMillis(), received: received}
 	key := appendNumber(buildUnknownSetKey(received.Statement.MemberSetHash), s.takeSequence())
 	s.writeEntry(received.From, key, entry, false)
 	s.table.PutValue(received.buildDigestKey(), key)
 	s.addEntryCount(received.From, 1)
+	return key
 }
 
 func buildUnknownSetKey(memberSetHash protocol.Hash) []byte {
 	return append([]byte{unknownSetIndex}, memberSetHash[:]...)
 }
 
-// takeUnknown removes and returns the oldest statement that addUnknown has stored for memberSetHash from firstSequence on, or nil.
-func (s *store) takeUnknown(memberSetHash protocol.Hash, firstSequence uint64) (_ *Received, sequence uint64) {
+// takeUnknown removes and returns the oldest statement that addUnknown has stored for memberSetHash with a sequence from firstSequence up to endSequence, or nil.
+func (s *store) takeUnknown(memberSetHash protocol.Hash, firstSequence, endSequence uint64) (_ *Received, sequence uint64) {
 	prefix := buildUnknownSetKey(memberSetHash)
-	for key, value := range s.table.ScanRange(appendNumber(prefix, firstSequence), appendNumber(prefix, math.MaxUint64), false) {
+	for key, value := range s.table.ScanRange(appendNumber(prefix, firstSequence), appendNumber(prefix, endSequence), false) {
 		if entry := new(storedEntry); codec.Decode(value, entry) == nil && entry.received != nil {
 			s.removeEntry(entry.received.From, key)
 			return entry.received, parseLastNumber(key)
@@ -335,14 +343,31 @@ func (s *store) flushChanges() {
 
 // findOldestKey returns the key of the entry that ownerID delivered first, or nil.
 func (s *store) findOldestKey(ownerID protocol.MemberID) []byte {
+	return s.findFirstValue(buildOwnerKey(orderIndex, ownerID), &s.getOwner(ownerID).oldestSequence)
+}
+
+// findOldestSumKey returns the key of the first entry in sumIndex, or nil.
+func (s *store) findOldestSumKey() []byte {
+	return s.findFirstValue([]byte{sumIndex}, &s.oldestSumSequence)
+}
+
+// findFirstValue searches the sequences after prefix from firstSequence on, and advances that to its result.
+func (s *store) findFirstValue(prefix []byte, firstSequence *uint64) []byte {
 	s.flushChanges()
 	s.scheduler.cost += scanCost
-	o, prefix := s.getOwner(ownerID), buildOwnerKey(orderIndex, ownerID)
-	for key, entryKey := range s.table.ScanRange(appendNumber(prefix, o.oldestSequence), appendNumber(prefix, math.MaxUint64), false) {
-		o.oldestSequence = parseLastNumber(key)
-		return entryKey
+	for key, value := range s.table.ScanRange(appendNumber(prefix, *firstSequence), appendNumber(prefix, math.MaxUint64), false) {
+		*firstSequence = parseLastNumber(key)
+		return value
 	}
 	return nil
+}
+
+// readEntry returns an empty entry if entryKey has none.
+func (s *store) readEntry(entryKey []byte) *storedEntry {
+	if entry := new(storedEntry); codec.Decode(s.table.GetValue(entryKey), entry) == nil {
+		return entry
+	}
+	return new(storedEntry)
 }
 
 // holdsAccepted reports whether the node has acted on the proposal or seal signed, whose subject is key.

@@ -30,10 +30,12 @@ type Table interface {
 const (
 	// entryIndex holds each storedEntry by subject and sequence.
 	entryIndex = 'e'
-	// unknownSetIndex holds each [Received] of a member set that the node has yet to learn.
+	// unknownSetIndex holds each [Received] that waits: for its member set, for the header of its seal, or for a check.
 	unknownSetIndex = 'u'
 	// orderIndex holds the keys of both by owner and sequence.
 	orderIndex = 'o'
+	// sumIndex holds the keys of the relayed sums below their threshold by sequence.
+	sumIndex = 'g'
 	// digestIndex holds the keys of unknownSetIndex by the SHA-256 of their [Received].
 	digestIndex = 'd'
 	// activeIndex holds the keys of the pending and announced entries, which a new process loads.
@@ -179,4 +181,12 @@ func (entry *storedEntry) buildStateValue(entryKey []byte) []byte {
 	default:
 		return nil
 	}
+}
+
+// buildSumKey returns the key in sumIndex of the entry at entryKey, or nil.
+func (entry *storedEntry) buildSumKey(entryKey []byte) []byte {
+	if entryKey[0] != entryIndex || entry.received == nil || !entry.received.isPartialSum() {
+		return nil
+	}
+	return appendNumber([]byte{sumIndex}, parseLastNumber(entryKey))
 }

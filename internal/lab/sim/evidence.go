@@ -201,6 +201,11 @@ func (service *evidenceService) advanceMachine() {
 		delete(service.accused, id)
 		service.admission.RemoveAccused(id)
 	}
+	for _, expulsion := range output.Expulsions {
+		if s.members[expulsion.ID].isHonest() {
+			s.reportViolation(PropertyConviction, "member=%d expels honest member=%d for a flood of statements", service.id, expulsion.ID)
+		}
+	}
 	for _, proof := range output.Proofs {
 		s.checkProof(service.process, proof)
 		service.publishProof(proof.Evidence, proof.Accused)

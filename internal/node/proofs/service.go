@@ -261,6 +261,13 @@ func (service *Service) HandleRefetch(newestBatch uint64) {
 	}
 }
 
+func (service *Service) readHeader(batch uint64) *protocol.Header {
+	if certificate, _ := service.config.Archive.ReadCertificate(batch); certificate != nil {
+		return &certificate.Header
+	}
+	return nil
+}
+
 // readRoundCertificates includes the commit votes of a refetched batch or a handover, which did not arrive as a round certificate.
 func (service *Service) readRoundCertificates(setNumber uint32, round uint64) (certificates []*protocol.SignedStatement) {
 	err := service.config.Archive.ReadRoundCertificates(setNumber, round, round, func(certificate *protocol.SignedStatement) error {

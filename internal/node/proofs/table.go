@@ -54,7 +54,7 @@ func (service *Service) openMachine(proofs []evidence.Proof) error {
 	}
 	machineConfig := evidence.Config{
 		Trust: config.Trust, Offenders: &config.Admission.Offenders, Self: config.Self, Session: rand.Uint64() | 1, Table: table,
-		ReadCertificates: service.readRoundCertificates, ReadUnixMillis: func() int64 { return config.Clock.ReadInstant().GetUnixMillis() },
+		ReadCertificates: service.readRoundCertificates, ReadHeader: service.readHeader, ReadUnixMillis: func() int64 { return config.Clock.ReadInstant().GetUnixMillis() },
 	}
 	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
 	service.table, service.machine = table, evidence.New(machineConfig)
@@ -62,8 +62,8 @@ func (service *Service) openMachine(proofs []evidence.Proof) error {
 		service.machine.RestoreProof(stored)
 	}
 	// Without a header the machine would withhold the restored accusations.
-	if head, _ := config.Archive.ReadCertificate(config.Archive.GetLatestBatch()); head != nil {
-		service.machine.HandleCommit(&head.Header)
+	if head := service.readHeader(config.Archive.GetLatestBatch()); head != nil {
+		service.machine.HandleCommit(head)
 	}
 	return nil
 }

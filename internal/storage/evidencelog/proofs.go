@@ -33,18 +33,34 @@ var ErrDamaged = recordlog.ErrDamaged
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// entryFormat has the format version and a value as its payload.
-var entryFormat = recordlog.Format{LengthSize: 4, ComputeChecksum: func(length, payload []byte) uint32 {
-	return crc32.Update(crc32.Checksum(length, castagnoliTable), castagnoliTable, payload)
-}}
+// checksumKey is the initial value of the checksums of a file's entries.
+type checksumKey uint32
 
-func appendEntry(buffer []byte, value codec.Value) []byte {
-	return entryFormat.AppendRecord(buffer, codec.Append([]byte{protocol.Version}, value))
+// noKey is for the files that hold no bytes of a peer's choice, and those of earlier releases.
+const noKey checksumKey = 0
+
+const entryLengthSize = 4
+
+// buildFormat returns that of an entry, whose payload is the format version and a value.
+func (key checksumKey) buildFormat() recordlog.Format {
+	return recordlog.Format{LengthSize: entryLengthSize, ComputeChecksum: func(length, payload []byte) uint32 {
+		return crc32.Update(crc32.Update(uint32(key), castagnoliTable, length), castagnoliTable, payload)
+	}}
+}
+
+func appendEntry(buffer []byte, value codec.Value) []byte { return noKey.appendEntry(buffer, value) }
+
+func decodeEntry(data []byte, value codec.Value) (rest []byte, err error) {
+	return noKey.decodeEntry(data, value)
+}
+
+func (key checksumKey) appendEntry(buffer []byte, value codec.Value) []byte {
+	return key.buildFormat().AppendRecord(buffer, codec.Append([]byte{protocol.Version}, value))
 }
 
 // decodeEntry fills value from the first entry of data, and returns the rest.
-func decodeEntry(data []byte, value codec.Value) (rest []byte, err error) {
-	payload, rest, err := entryFormat.CutRecord(data)
+func (key checksumKey) decodeEntry(data []byte, value codec.Value) (rest []byte, err error) {
+	payload, rest, err := key.buildFormat().CutRecord(data)
 	switch {
 	case err != nil:
 		return nil, err

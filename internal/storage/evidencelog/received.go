@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -22,6 +23,8 @@ import (
 
 const (
 	receivedPrefix = "received."
+	// keySeparator precedes the random checksumKey in a segment's name. Without it, a peer could put entries in another's name into its message.
+	keySeparator = "_"
 	// maxSegmentSize ends a segment. A healthy node then replays a few minutes of messages after a crash.
 	maxSegmentSize = 1 << 20
 	// preallocationSize lasts a healthy member for about 30 slots.
@@ -59,6 +62,7 @@ type ReceivedLog struct {
 	segments  []segment
 	// file is nil, or the last segment.
 	file *os.File
+	key  checksumKey
 	// Zeros fill the segment from fileSize to allocatedSize.
 	fileSize, allocatedSize int64
 	nextNumber              uint64
@@ -71,7 +75,7 @@ type ReceivedLog struct {
 	isSegmentLost bool
 }
 
-// listSegments returns the paths in directory of the files that are named prefix and a number, and a number above those.
+// listSegments returns the paths in directory of the files that are named prefix, a number and any key, and a number above those.
 func listSegments(directory, prefix string) (paths []string, nextNumber uint64, err error) {
 	entries, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -79,22 +83,26 @@ func listSegments(directory, prefix string) (paths []string, nextNumber uint64, 
 	}
 	for _, entry := range entries {
 		suffix, hasPrefix := strings.CutPrefix(entry.Name(), prefix)
-		if number, err := strconv.ParseUint(suffix, 10, 63); hasPrefix && err == nil {
+		digits, _, _ := strings.Cut(suffix, keySeparator)
+		if number, err := strconv.ParseUint(digits, 10, 63); hasPrefix && err == nil {
 			paths, nextNumber = append(paths, filepath.Join(directory, entry.Name())), max(nextNumber, number+1)
 		}
 	}
 	return paths, nextNumber, err
 }
 
-// readSegment returns the intact entries at path.
+// readSegment returns the intact entries at path. Without a key, it stops at the first damaged one.
 func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error) {
+	_, keyText, _ := strings.Cut(filepath.Base(path), keySeparator)
+	parsed, _ := strconv.ParseUint(keyText, 16, 32) // The name of an earlier release's segment yields noKey.
+	key := checksumKey(parsed)
 	data, err := os.ReadFile(path)
 	for len(data) > 0 {
 		var entry T
-		rest, damage := decodeEntry(data, P(&entry))
+		rest, damage := key.decodeEntry(data, P(&entry))
 		if damage == nil {
 			entries = append(entries, entry)
-		} else if rest == nil {
+		} else if rest == nil && key != noKey {
 			rest = data[findNextEntry(data):]
 		}
 		data = rest
@@ -104,8 +112,8 @@ func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error
 
 // findNextEntry returns the next offset in data at which an entry may begin, or its length. The length of the first may be damaged too.
 func findNextEntry(data []byte) int {
-	for offset := 1; offset+entryFormat.LengthSize < len(data); offset++ {
-		if length := int(binary.BigEndian.Uint32(data[offset:])); 0 < length && length < len(data)-offset && data[offset+entryFormat.LengthSize] == protocol.Version {
+	for offset := 1; offset+entryLengthSize < len(data); offset++ {
+		if length := int(binary.BigEndian.Uint32(data[offset:])); 0 < length && length < len(data)-offset && data[offset+entryLengthSize] == protocol.Version {
 			return offset
 		}
 	}
@@ -144,7 +152,8 @@ func (log *ReceivedLog) startSegment() (err error) {
 	if err := atomicfile.MakeDirectory(log.directory, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(log.directory, fmt.Sprintf("%s%010d", receivedPrefix, log.nextNumber))
+	log.key = checksumKey(max(1, rand.Uint32()))
+	path := filepath.Join(log.directory, fmt.Sprintf("%s%010d%s%08x", receivedPrefix, log.nextNumber, keySeparator, log.key))
 	log.nextNumber++
 	if log.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return err
@@ -169,7 +178,7 @@ func (log *ReceivedLog) AppendEntries(entries []Received, lastSequence uint64) e
 	}
 	var encoded []byte
 	for index := range entries {
-		encoded = appendEntry(encoded, &entries[index])
+		encoded = log.key.appendEntry(encoded, &entries[index])
 	}
 	if err := log.faultHook.InjectFault(diskfault.OperationWrite, log.file.Name()); err != nil {
 		return err

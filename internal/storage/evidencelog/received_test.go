@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -110,4 +111,20 @@ func TestDamagedByteLosesOnlyItsEntry(t *testing.T) {
 		require.Equal(t, expected[1:], readReceived(t, directory), "offset=%d", offset)
 		content[offset] ^= 0x40
 	}
+}
+
+func TestTornMessageYieldsNoEntryThatItsSenderEmbedded(t *testing.T) {
+	embedded, response := appendEntry(nil, &buildReceived(1)[0]), &wire.AuditResponse{StampRoots: make([]protocol.Hash, 20)}
+	for index := range response.StampRoots {
+		embedded = embedded[copy(response.StampRoots[index][:], embedded):]
+	}
+	directory, entries := t.TempDir(), []Received{{From: 1, Message: wire.Message{Body: response}}}
+	log := openLog(t, directory)
+	require.NoError(t, log.AppendEntries(entries, 1))
+	require.NoError(t, log.file.Truncate(log.fileSize-1))
+	require.Empty(t, readReceived(t, directory))
+
+	earlier := slices.Concat(appendEntry(nil, &entries[0]), appendEntry(nil, &entries[0]))
+	require.NoError(t, os.WriteFile(filepath.Join(log.directory, receivedPrefix+"0000000007"), earlier[:len(earlier)-1], 0o600))
+	require.Len(t, readReceived(t, directory), 1, "an earlier release's segment has no key")
 }

@@ -36,7 +36,7 @@ type Options struct {
 	StateFiles *statefile.Monitor
 	// ReportDamage is called when a table with a damaged file is closed.
 	ReportDamage func(error)
-	// FaultHook, unless nil, precedes the writes and the syncs of each commit. Its error fails that commit.
+	// FaultHook, unless nil, precedes the writes and the syncs of each commit, and the reads of a repair. Its error fails those.
 	FaultHook diskfault.Hook
 }
 
@@ -60,6 +60,8 @@ type disk struct {
 	// file is nil before the first commit.
 	file    *file
 	watched *statefile.File
+	// repairAttemptCount requires writeMutex.
+	repairAttemptCount int
 }
 
 func openDisk(options Options) (*disk, error) {

@@ -5,18 +5,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 // repairSuffix names the file that receives the intact records of a damaged table. While it exists, the table counts as damaged.
 const repairSuffix = ".repair"
+
+// Read errors may pass. A repair gives up on the unreadable pages only after maxReadAttemptCount calls, or after
+// maxOutageAttemptCount if no page is readable.
+const maxReadAttemptCount, maxOutageAttemptCount = 15, 300
 
 // Schema tells a repair which records cannot be derived from others.
 type Schema struct {
@@ -33,6 +40,7 @@ func (table *Table) RepairFile(ctx context.Context, schema Schema) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	d.abandonFile()
+	d.repairAttemptCount++
 	path, directory := d.options.Path+repairSuffix, filepath.Dir(d.options.Path)
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
@@ -42,11 +50,12 @@ func (table *Table) RepairFile(ctx context.Context, schema Schema) error {
 	if err == nil {
 		destination.database.AllocSize = maxGrowthSize
 		if err = atomicfile.SyncDirectory(directory); err == nil {
-			err = destination.restoreRecords(ctx, d.options.Path, schema)
+			err = d.restoreRecords(ctx, destination, schema)
 		}
 		destination.abandonDatabase()
 	}
-	if errors.Is(err, ErrDamaged) {
+	// The copy has the only version of the pages that were freed.
+	if errors.Is(err, ErrDamaged) && (!errors.Is(err, syscall.EIO) || d.repairAttemptCount >= maxOutageAttemptCount) {
 		return errors.Join(err, os.Remove(path))
 	}
 	if err != nil {
@@ -55,46 +64,58 @@ func (table *Table) RepairFile(ctx context.Context, schema Schema) error {
 	return cmp.Or(os.Rename(path, d.options.Path), atomicfile.SyncDirectory(directory))
 }
 
-func (f *file) restoreRecords(ctx context.Context, damagedPath string, schema Schema) error {
-	source, err := os.OpenFile(damagedPath, os.O_RDWR, 0)
+func (d *disk) restoreRecords(ctx context.Context, destination *file, schema Schema) error {
+	source, err := os.OpenFile(d.options.Path, os.O_RDWR, 0)
 	if err == nil {
-		err = errors.Join(f.copyIntactRecords(ctx, source, schema), source.Close())
+		err = errors.Join(d.copyIntactRecords(ctx, source, destination, schema), source.Close())
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var readErr error
-	err = f.writeRecords(ctx, schema.DeriveRecords(f.scanRecords(&readErr)))
+	err = destination.writeRecords(ctx, schema.DeriveRecords(destination.scanRecords(&readErr)))
 	return cmp.Or(readErr, err)
 }
 
-// copyIntactRecords frees the pages of source as it goes, because the disk may have no room for two tables.
-func (f *file) copyIntactRecords(ctx context.Context, source *os.File, schema Schema) error {
+// copyIntactRecords frees the pages of source up to the first unreadable one as it goes, because the disk may have no room for two tables.
+func (d *disk) copyIntactRecords(ctx context.Context, source *os.File, destination *file, schema Schema) error {
 	status, err := source.Stat()
 	if err != nil {
 		return err
 	}
 	loader := &pageLoader{descriptor: source, tree: tree{pageCount: uint64(status.Size() / pageSize)}}
 	var batch []record
+	var readErr error
+	attemptCount := maxOutageAttemptCount
 	for id := uint64(metaPageCount); id < loader.pageCount; id++ {
-		content, err := loader.readPage(id)
-		if err != nil {
-			content, err = loader.readPages(id, 1)
+		content, err := loader.readPages(id, 1)
+		if err = cmp.Or(err, d.callFaultHook(diskfault.OperationRead)); err == nil {
+			attemptCount = maxReadAttemptCount
 		}
-		// The overflow of a page holds values, which a peer can make look like a leaf. An unreadable page is lost.
-		if err == nil && content.readUint64(0) == id {
+		// The overflow of a page holds values, which a peer can make look like a leaf.
+		if readErr = cmp.Or(readErr, err); err == nil && content.readUint64(0) == id {
+			if whole, err := loader.readPage(id); err == nil {
+				content = whole
+			} else if errors.Is(err, syscall.EIO) {
+				readErr = err
+			}
 			batch = appendIntactRecords(batch, content, schema)
 		}
 		if len(batch) < batchCount/4 && id+1 < loader.pageCount {
 			continue
 		}
-		if err := cmp.Or(ctx.Err(), f.writeUnsorted(batch)); err != nil {
+		if err := cmp.Or(ctx.Err(), destination.writeUnsorted(batch)); err != nil {
 			return err
 		}
-		batch = nil
-		_ = unix.Fallocate(int(source.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(id+1)*pageSize) // Without it, the copy needs more room.
+		if batch = nil; readErr == nil {
+			_ = unix.Fallocate(int(source.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(id+1)*pageSize) // Without it, the copy needs more room.
+		}
 	}
-	return nil
+	if readErr == nil || d.repairAttemptCount >= attemptCount {
+		return nil
+	}
+	// The error omits ErrDamaged, which would discard the copy.
+	return fmt.Errorf("repair %s, attempt %d of %d: %s", d.options.Path, d.repairAttemptCount, attemptCount, readErr.Error())
 }
 
 // appendIntactRecords reads content as a leaf, whose flags, count and any elements may be damaged.

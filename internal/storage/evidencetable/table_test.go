@@ -339,6 +339,34 @@ func TestInterruptedRepairContinuesAfterARestart(t *testing.T) {
 	require.Equal(t, recordCount, f.countRecords())
 }
 
+func TestRepairOutlastsReadErrorsAndGivesUpOnlyOnALastingOne(t *testing.T) {
+	const recordCount = 300
+	f := newFixture(t, testMaxSize)
+	f.storeRecords(recordCount)
+	var isUnreadable func() bool
+	f.options.FaultHook = func(operation diskfault.Operation, _ string) error {
+		if operation == diskfault.OperationRead && isUnreadable() {
+			return syscall.EIO
+		}
+		return nil
+	}
+	f.editFile(func(content page) { content[metaRootOffset]++ })
+	isUnreadable = func() bool { return true }
+	for range 2 * maxReadAttemptCount {
+		require.Error(t, f.RepairFile(t.Context(), testSchema))
+	}
+	isUnreadable = func() bool { return false }
+	f.repairTable()
+	require.Equal(t, recordCount, f.countRecords())
+
+	f.editFile(func(content page) { content[metaRootOffset]++ })
+	for attempt := 1; attempt <= maxReadAttemptCount; attempt++ {
+		readCount := 0
+		isUnreadable = func() bool { readCount++; return readCount == 1 }
+		require.Equal(t, attempt == maxReadAttemptCount, f.RepairFile(t.Context(), testSchema) == nil, "attempt=%d", attempt)
+	}
+}
+
 func TestFaultInMappingIsDamage(t *testing.T) {
 	f := newFixture(t, testMaxSize)
 	f.storeRecords(300)
