@@ -3,7 +3,6 @@ package fetch
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"laketon.example/laketon/internal/gateway/entry"
@@ -15,15 +14,13 @@ import (
 const maxProofSize = entry.MaxSize + 2*maxCertificateSize
 
 // FetchProof gets the verified proof of an entry from any peer. A former member cannot read the later batches that the proof of its last entries needs.
-func (fetcher *Fetcher) FetchProof(ctx context.Context, number uint64, index uint32) (*entry.Proof, error) {
-	query := newAnyQuery(fetcher, peer.GetProof, number, maxProofSize, fetcher.Chain.GetLatest().GetRequestTimeout(), func(proof *entry.Proof) error {
-		if len(proof.Links) == 0 {
-			return errors.New("proof has linkCount=0, expected at least 1")
+// link is that of the entry's batch in the gateway's own stream, which retired keys cannot forge.
+func (fetcher *Fetcher) FetchProof(ctx context.Context, link entry.Link, index uint32) (*entry.Proof, error) {
+	query := newAnyQuery(fetcher, peer.GetProof, link.Batch, maxProofSize, fetcher.Chain.GetLatest().GetRequestTimeout(), func(proof *entry.Proof) error {
+		if len(proof.Links) == 0 || proof.Links[0] != link || proof.Path.LeafIndex != uint64(index) {
+			return fmt.Errorf("proof is not that of batch=%d root=%s index=%d", link.Batch, link.Root, index)
 		}
-		verified, err := document.VerifyEntryProof(fetcher.Chain.Node.GetTrustStore(), document.Encode(document.NewEntryProof(proof)))
-		if err == nil && (verified.Batch != number || verified.Index != index) {
-			return fmt.Errorf("proof has batch=%d index=%d, expected %d and %d", verified.Batch, verified.Index, number, index)
-		}
+		_, err := document.VerifyEntryProof(fetcher.Chain.Node.GetTrustStore(), document.Encode(document.NewEntryProof(proof)))
 		return err
 	})
 	query.body = binary.BigEndian.AppendUint32(nil, index)

@@ -53,11 +53,13 @@ func (server *Server) waitForProof(ctx context.Context, wait time.Duration, numb
 	proof, err := server.buildProof(ctx, waitCtx, number, index)
 	if err == nil || server.GetState() != document.GatewayLeft {
 		return proof, err
-	} else if outcome, outcomeErr := server.waitForOutcome(waitCtx, number); outcomeErr != nil || index >= uint64(outcome.Link.EntryCount) {
+	}
+	outcome, outcomeErr := server.waitForOutcome(waitCtx, number)
+	if outcomeErr != nil || index >= uint64(outcome.Link.EntryCount) {
 		return nil, err
 	}
 	for {
-		if proof, err = server.FetchProof(ctx, number, uint32(index)); err == nil {
+		if proof, err = server.FetchProof(ctx, outcome.Link, uint32(index)); err == nil {
 			return proof, nil
 		} else if time.Until(deadline) < proofRetryDelay || !channels.WaitForDelay(ctx, proofRetryDelay) {
 			return nil, api.NewProblem(document.ProblemCatchingUp, "the member has left, and no peer has supplied the proof: %v", err)

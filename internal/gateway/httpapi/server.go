@@ -67,7 +67,7 @@ type handler func(http.ResponseWriter, *http.Request) error
 type Server struct {
 	*core.Services
 	// FetchProof gets a verified proof from a peer. It is set before SetStartError receives nil.
-	FetchProof func(ctx context.Context, number uint64, index uint32) (*entry.Proof, error)
+	FetchProof func(ctx context.Context, link entry.Link, index uint32) (*entry.Proof, error)
 
 	token                                       string
 	bodyMemory, streams, proofReads, proofLoads *semaphore.Weighted

@@ -207,12 +207,29 @@ func (directory *directory) findLastBatch(member protocol.MemberID) uint64 {
 	return math.MaxUint64
 }
 
+// isMisdated reports whether record was verified before a handover that precedes its batch and replaces its key. No gateway can verify it any more.
+func (directory *directory) isMisdated(record *verifiedRecord) bool {
+	if handover := directory.trust.GetHandover(record.setNumber + 1); handover == nil || record.Batch <= handover.Certificate.Header.Batch {
+		return false
+	}
+	resolved, _, err := directory.resolveRecord(record.Record)
+	return err != nil || resolved.keySequence != record.keySequence
+}
+
+// findPredecessor returns the predecessor in held, or nil.
+func (directory *directory) findPredecessor(held memberRecords) *Record {
+	if held.predecessor == nil || directory.isMisdated(held.predecessor) {
+		return nil
+	}
+	return &held.predecessor.Record
+}
+
 // hasRetiredKey counts certified batches, which advance without any gateway. The last key of a former member is never retired.
 func (directory *directory) hasRetiredKey(record *verifiedRecord) bool {
 	oldestBatch := min(max(directory.getLatestBatch()+1, retiredKeyBatchCount)-retiredKeyBatchCount, directory.findLastBatch(record.Member))
 	oldestSet := entry.FindBatchVerifier(directory.trust, oldestBatch).MemberSet
 	member := oldestSet.FindMember(record.Member)
-	return record.setNumber < oldestSet.Number && (member == nil || member.KeySequence != record.keySequence)
+	return record.setNumber < oldestSet.Number && (member == nil || member.KeySequence != record.keySequence) || directory.isMisdated(record)
 }
 
 // hasExpired applies to a secondary record. A former member cannot renew that, and needs it to learn the outcome of its entries.

@@ -134,8 +134,8 @@ func (network *Network) handleRecords(_ context.Context, request *Request) ([]by
 	if request.BodySize <= len(codec.Encode(&recordList{})) || !link.gossipRate.Allow() || link.isReceivingRecords.Swap(true) {
 		held := network.directory.findRecords(request.Sender)
 		records := recordList(network.directory.listValidRecords(held))
-		if held.predecessor != nil {
-			records = append(records, held.predecessor.Record)
+		if predecessor := network.directory.findPredecessor(held); predecessor != nil {
+			records = append(records, *predecessor)
 		}
 		return codec.Encode(&records), nil
 	}

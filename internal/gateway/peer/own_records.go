@@ -48,7 +48,7 @@ func (network *Network) ProbeActiveGateway(ctx context.Context) bool {
 // FindOwnRecords returns what the directory holds. It asks no peer.
 func (network *Network) FindOwnRecords() OwnRecords {
 	held := network.directory.findRecords(network.options.Member)
-	var records OwnRecords
+	records := OwnRecords{Predecessor: network.directory.findPredecessor(held)}
 	if held.active != nil {
 		records.Active = held.active.Record
 	}
@@ -56,9 +56,6 @@ func (network *Network) FindOwnRecords() OwnRecords {
 		if !network.directory.hasExpired(secondary) {
 			records.Secondaries = append(records.Secondaries, secondary.Record)
 		}
-	}
-	if held.predecessor != nil {
-		records.Predecessor = &held.predecessor.Record
 	}
 	return records
 }

@@ -96,3 +96,23 @@ func TestRetiredKeyOpensNoLinkAfter24Batches(t *testing.T) {
 		}
 	}
 }
+
+func TestFutureRecordOfRetiredKeyDoesNotBlockRefresh(t *testing.T) {
+	parameters := protocol.GetDefaultParameters()
+	parameters.EpochLength = 8
+	retired := testnet.New(4, 1, parameters)
+	trust := protocol.NewTrustStoreWithVerifier(retired.Genesis, retired.Verifier)
+	forged := startGatewayOf(t, trust, retired, 1, 1<<60).record
+	receivers := []*testGateway{startGatewayOf(t, trust, retired, 0, 1), startGatewayOf(t, trust, retired, 2, 1)}
+	for _, receiver := range receivers {
+		require.NoError(t, receiver.AddRecord(forged))
+	}
+	_, rotated := retired.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+	_, err := trust.AddHandovers(rotated.Trust.ListHandovers())
+	require.NoError(t, err)
+	owner := startGatewayOf(t, trust, rotated, 1, 9)
+	for _, receiver := range receivers {
+		require.NoError(t, owner.callGateway(t, receiver.record, 1))
+	}
+	require.True(t, owner.RefreshOwnRecords(t.Context()))
+}
