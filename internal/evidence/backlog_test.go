@@ -43,7 +43,8 @@ func backlogHalf(t *testing.T, round uint64, laterCount int) *cluster {
 	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, round, 0), west...)
 	c.runFor(3 * time.Second)
 	c.sendDistantVotes(evidence.MaxAnnouncedCount+laterCount, west...)
-	c.runFor(time.Second)
+	c.runFor(2 * time.Second)
+	require.Equal(t, evidence.MaxAnnouncedCount, west[0].CountActiveRecords(), "the older claims must have left memory")
 	return c
 }
 

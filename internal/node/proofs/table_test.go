@@ -27,6 +27,7 @@ import (
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -214,6 +215,22 @@ func TestDamagedTableIsReplacedWhileTheNodeRuns(t *testing.T) {
 	waitUntil(t, func() bool { return service.GetStatistics().DamageCount == 1 })
 	sendVote(service, network, protocol.TypeSkip, 1)
 	waitUntil(t, func() bool { return slices.Equal([]protocol.MemberID{2, 3}, service.config.Accused.ListAccused()) })
+}
+
+func TestTruncatedTableOfUnderAPageIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	service, network := newIdleService(t)
+	service.restoreStatements()
+	sendVote(service, network, protocol.TypeCommit, 1)
+	service.passInput()
+	require.NoError(t, service.commitNow())
+	service.config.StateFiles = statefile.NewMonitor(service.config.Logger)
+	require.NoError(t, service.replaceMachine())
+	require.NoError(t, os.Truncate(filepath.Join(service.config.DataDirectory, evidencelog.DirectoryName, tableFileName), 0))
+	service.config.StateFiles.CheckFiles()
+	require.EqualValues(t, 1, service.config.StateFiles.CountLosses())
+	require.Zero(t, countReceived(t, service.config.DataDirectory), "only the table may have the vote")
+	requireProofAfterKill(t, service, network)
 }
 
 func TestHalfSurvivesDamageToTheRestOfTheTable(t *testing.T) {
