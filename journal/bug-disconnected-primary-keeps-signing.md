@@ -19,13 +19,14 @@ A node that was cut off now needs matches, so `recover` of a lost log makes that
   and could no longer announce to it. `q - 1` would exclude liars, but one liar defeats the rule anyway by relaying rounds. `n - q` honest peers already leave another machine too few witnesses.
 - The same model got a member with two signers accused twice. In one run an honest peer relayed rounds to the primary, so rounds no longer count while `q` links are gone.
   In the other the first signer's node was down for under 7 s, so peers now defer another nonce for 8 s after a remote signer's link closes.
+- A new horizon after every silence voided the open batch of a running leader. Matches show that no other machine has signed, so a node with local keys keeps its horizon (`sim.LeaderSealsOpenBatchAfterLossOfAllLinks`).
 - A fixed 8 s stopped all batches at a simulated round trip of 8 s. The limit is now at least three round trips, fewer than another machine needs before it signs.
 - At long periods, the budget for requests refused the queries. It now admits one every 2 s.
 
 **Tests.** `sim.DisconnectedMemberRecoversBeforeItSigns`, `sim.SurvivorsOfLongStallRepairRecordOfReturningMember`, `sim.RecoverOfLostDiskSufficesAfterLongStall`,
 `consensus.IsolatedHolderRenewsGrantAlthoughRoundsAdvance`, `restart.RemoteSignerBlocksAnotherNonceAfterItsNodeHasEnded`, `guard.GrantAfterSilenceNeedsNewReports`, `restart.UnreachableOwnerBlocksAnotherNonceUntilItMustRecover`.
 
-**Cost.** In a stall, and between rounds that are over 4 s apart, each node sends `n` queries every 4 s. A node that was cut off resumes about two rounds later, and cannot seal the batches that were open then.
+**Cost.** In a stall, and between rounds that are over 4 s apart, each node sends `n` queries every 4 s. A node that was cut off resumes a round trip later. With a remote signer that takes about two rounds, and it cannot seal the batches that were open then.
 A failover to another machine with local keys takes about 9 s instead of 3 s if the first one has vanished without closing its links.
 A signer with a new nonce waits until 8 s after its member's previous node has closed its links.
 

@@ -26,6 +26,9 @@ One that was down at any other admission now can. A joiner to four members needs
 Three joiners could not take over from three leavers while the fourth member was down. If the outgoing set has confirmed the log, and had not clearly retired at the start,
 the matches now count only in the new set. `guard.ConfirmationCountsUnlessItsSetHadRetired` and `cli.MemberReturnsAfterAllItsPeersWereReplaced` cover that.
 
+A model testing the fix found another: the marker named the new set only after the first vote in it, so members that restarted before that counted as absent.
+It is now written at the handover (`sim.BareQuorumRestartsBeforeFirstVoteAfterReplacement`).
+
 **Rejected.** The model finds a fork under each of these.
 
 | Rule | Fork |

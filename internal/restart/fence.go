@@ -28,7 +28,7 @@ const (
 	SilenceLimit = 8 * time.Second
 )
 
-// VoteLog is what the rules need to know about a vote log. No method does I/O.
+// VoteLog is what the rules need to know about a vote log. No method waits for the disk.
 type VoteLog interface {
 	IsLost() bool
 	IsRiskAccepted() bool
@@ -191,7 +191,10 @@ func (f *Fence) TakeHorizon() signer.Position {
 	return horizon
 }
 
-// AdoptHorizon sets a horizon that the member's remote signer already has.
+// GetHorizon returns the horizon, or nil.
+func (f *Fence) GetHorizon() *signer.Position { return f.horizon }
+
+// AdoptHorizon sets a horizon that the member's remote signer already has, or that this process had before it lost contact.
 func (f *Fence) AdoptHorizon(horizon signer.Position) { f.horizon = &horizon }
 
 // HasHorizon is true from TakeHorizon or AdoptHorizon until a handover ends the horizon.

@@ -144,9 +144,14 @@ func (s *Signer) updateMarker() error {
 	}
 	if s.markerPosition = (Position{}); s.matchesMarker {
 		content.digest, content.logNonce = computeLogDigest(s.history.floor, last), s.nonces.Current
-		content.confirmedSet, content.supersededNonces = s.GetConfirmedSet(), s.nonces.superseded
+		content.supersededNonces = s.nonces.superseded
 	}
-	if err := writeMarker(s.marker, content); err != nil {
+	s.confirmedSetMutex.Lock()
+	defer s.confirmedSetMutex.Unlock()
+	if s.markerContent = content; s.matchesMarker {
+		s.markerContent.confirmedSet = s.confirmedSet
+	}
+	if err := writeMarker(s.marker, s.markerContent); err != nil {
 		return s.stopSigning(err)
 	}
 	return nil
@@ -160,11 +165,15 @@ func (s *Signer) MatchesMarker() bool {
 	return s.matchesMarker
 }
 
-// SetConfirmedSet notes that the log is confirmed in the member set memberSetHash. It does no I/O: the next write of the log puts that in the marker.
+// SetConfirmedSet notes that the log is confirmed in the member set memberSetHash. It writes only the marker, and never waits for the disk.
 func (s *Signer) SetConfirmedSet(memberSetHash protocol.Hash) {
 	s.confirmedSetMutex.Lock()
 	defer s.confirmedSetMutex.Unlock()
 	s.confirmedSet = memberSetHash
+	if content := &s.markerContent; content.digest != (protocol.Hash{}) && content.confirmedSet != memberSetHash {
+		content.confirmedSet = memberSetHash
+		_ = writeMarker(s.marker, *content) // The next write of the log repeats it, and reports its error.
+	}
 }
 
 // GetConfirmedSet returns the latest argument of SetConfirmedSet, or zero. It lasts as long as the marker.

@@ -79,8 +79,11 @@ type Signed struct {
 
 // Signer is safe for concurrent use. Only Sign, PrecomputeVote and RecordHorizon wait for the disk.
 type Signer struct {
+	// confirmedSetMutex guards the fields of this group, and is held during a write of the marker.
 	confirmedSetMutex sync.Mutex
 	confirmedSet      protocol.Hash
+	// markerContent is the latest that this process has written.
+	markerContent markerContent
 
 	networkID protocol.Hash
 	findKeys  func(memberSetHash protocol.Hash) Keys

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
@@ -71,8 +72,20 @@ func (r *Recovery) handleLostContact() {
 		r.confirmContact(m.Now.Monotonic)
 		return
 	}
+	formerHorizon := cmp.Or(r.fence.GetHorizon(), r.formerHorizon)
 	r.restartRecovery(r.IsCurrent())
-	r.hasLostContact, m.Actions.IsGrantOutdated = true, r.hasLease
+	r.formerHorizon, r.hasLostContact, m.Actions.IsGrantOutdated = formerHorizon, true, r.hasLease
+}
+
+// restoreHorizon reports whether matches have just shown that no other machine has signed since the loss of contact.
+// This process has run throughout, so its former horizon still holds, and it can seal its open batches.
+func (r *Recovery) restoreHorizon() bool {
+	isConfirmed := !r.hasLease && r.fence.HasMatches() && r.GetLogState() == restart.LogConfirmed && r.isLogTrusted() && len(r.verifying) == 0
+	if r.formerHorizon == nil || r.fence.HasHorizon() || !r.HasQuorum || !isConfirmed {
+		return false
+	}
+	r.fence.AdoptHorizon(*r.formerHorizon)
+	return true
 }
 
 // maintainContact sends the queries that are due.

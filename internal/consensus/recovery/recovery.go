@@ -25,7 +25,7 @@ const (
 	resentVoteCount = 4
 )
 
-// VoteLog is what a recovery needs to know about the signer's log. No method does I/O.
+// VoteLog is what a recovery needs to know about the signer's log. No method waits for the disk.
 type VoteLog interface {
 	restart.VoteLog
 	GetLogNonce() uint64
@@ -61,6 +61,8 @@ type progress struct {
 	takenOverAt signer.Position
 	// wasCurrent is set if only the signer's absence or a loss of contact began this recovery, so that the member has forgotten no certificate.
 	wasCurrent bool
+	// formerHorizon is the horizon before a loss of contact, or nil.
+	formerHorizon *signer.Position
 	// isFencing is set once fencing requests have been sent.
 	isFencing bool
 }
@@ -357,6 +359,10 @@ func (r *Recovery) AdvanceRecovery() {
 		}
 	}
 	if r.followLease() {
+		return
+	}
+	if r.restoreHorizon() {
+		r.AdvanceRecovery()
 		return
 	}
 	if !r.isFencing && r.needsWitnesses() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,41 @@ func TestDisconnectedMemberRecoversBeforeItSigns(t *testing.T) {
 		requireResumption(t, target)
 		requireNoViolation(t, s)
 	}
+}
+
+func TestLeaderSealsOpenBatchAfterLossOfAllLinks(t *testing.T) {
+	s := startHealthyCluster(t, 1, 4)
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		return getMessageKind(message) == "commit vote"
+	}})
+	removeFilter := s.isolateMembers(s.members...)
+	s.runFor(2 * restart.SilenceLimit)
+	head := s.oracle.chain[s.members[0].processes[0].status.Batch].header
+	leader := s.members[head.Leader].processes[0]
+	requestSeal := func() error {
+		return leader.engine.RequestSeal(leader.readClocks(), head.Batch, protocol.Hash{1}, nil)
+	}
+	require.ErrorIs(t, requestSeal(), consensus.ErrCannotSign)
+	removeFilter()
+	s.runFor(time.Second)
+	require.NoError(t, requestSeal())
+}
+
+func TestBareQuorumRestartsBeforeFirstVoteAfterReplacement(t *testing.T) {
+	s := startChangingCluster(t, 1, 0)
+	s.members[1].submitRequests(s.approveLastingReplacement(0))
+	running := s.members[4:]
+	require.True(t, s.runUntil(48*s.getPeriod(), func() bool {
+		return !slices.ContainsFunc(running, func(m *member) bool { return m.processes[0].status.SetNumber == 0 })
+	}))
+	for _, m := range s.members {
+		m.killProcesses(false)
+	}
+	s.runFor(5 * time.Second)
+	for _, m := range running {
+		m.ensureProcess()
+	}
+	requireResumption(t, running...)
 }
 
 // Queries keep the members in contact between two rounds, but only a pause shows in the clock.
