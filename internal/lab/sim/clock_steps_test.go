@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -56,10 +57,20 @@ func requireNoVoteAcrossTimeBound(t *testing.T, leadMillis uint32) {
 // From the proposal to the commit, at most one of four clocks is within the bound at any instant, and the others are slow.
 // Each is right when it is read, so the median's error exceeds the time bound, but by no more than one clock's steps.
 func TestClockStepsDuringVoteWidenTimeBoundByTheirSum(t *testing.T) {
-	runWithAndWithoutLead(t, requireTimeBoundWidenedBySteps)
+	runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
+		minError, maxStepSum := measureTimeErrorAfterSteps(t, leadMillis)
+		require.LessOrEqual(t, minError, defaultTimeBound+maxStepSum)
+	})
 }
 
-func requireTimeBoundWidenedBySteps(t *testing.T, leadMillis uint32) {
+func TestKnownIssueClocksEnterTimeBoundInTurnDuringVote(t *testing.T) {
+	runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
+		minError, _ := measureTimeErrorAfterSteps(t, leadMillis)
+		knownissue.RequireReproduced(t, minError > defaultTimeBound)
+	})
+}
+
+func measureTimeErrorAfterSteps(t *testing.T, leadMillis uint32) (minError, maxStepSum time.Duration) {
 	s, earlyOffset := startWithAnchorsInTransit(leadMillis)
 	slowOffset := s.getLead() - 500*time.Millisecond
 	batch, steppedAt := s.oracle.getCommittedCount()+1, s.now
@@ -82,7 +93,6 @@ func requireTimeBoundWidenedBySteps(t *testing.T, leadMillis uint32) {
 	header := s.oracle.chain[batch].header
 	require.Greater(t, s.oracle.proposals[header.ComputeHash()].proposedAt, steppedAt)
 	maxMedianReading := max(steppedAt+35*time.Millisecond+earlyOffset, s.now+slowOffset)
-	var maxStepSum time.Duration
 	for _, m := range s.members {
 		var stepSum time.Duration
 		for index, change := range m.clockHistory[1:] {
@@ -92,7 +102,5 @@ func requireTimeBoundWidenedBySteps(t *testing.T, leadMillis uint32) {
 		}
 		maxStepSum = max(maxStepSum, stepSum)
 	}
-	minError := s.oracle.convertTime(header.TimeUnixMillis) - maxMedianReading
-	require.Greater(t, minError, defaultTimeBound)
-	require.LessOrEqual(t, minError, defaultTimeBound+maxStepSum)
+	return s.oracle.convertTime(header.TimeUnixMillis) - maxMedianReading, maxStepSum
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -63,20 +65,42 @@ func TestProofsReturnToAProcessThatReplacesAnotherWithoutALinkOutage(t *testing.
 	requireNoViolation(t, s)
 }
 
-func TestProvedEquivocatorsLoseMostLinksAndStillFollowTheChain(t *testing.T) {
-	t.Parallel()
-	scenario := NewHealthyScenario(1, 120)
+// measureEquivocatorLinks returns the number of honest members that keep a link to each of 12 proved equivocators, which must follow the chain.
+func measureEquivocatorLinks(t *testing.T, seed uint64) (s *Simulation, linkCounts []int) {
+	scenario := NewHealthyScenario(seed, 120)
 	scenario.LiarCount, scenario.Behaviours, scenario.AreProofsShared = 12, []string{"many_conflicting_votes"}, true
-	s := New(scenario)
+	s = New(scenario)
 	s.runFor(10 * time.Second)
 	require.Nil(t, s.violation)
 	expected := s.oracle.getCommittedCount() + 1
 	s.runFor(4 * time.Second)
-	totalLinkCount := 0
 	for _, equivocator := range s.listMembers(func(m *member) bool { return m.isLiar }) {
-		linked := s.listMembers(func(m *member) bool { return !m.isLiar && !m.processes[0].hasExpelled(equivocator.id) })
-		totalLinkCount += len(linked)
+		linkCounts = append(linkCounts, len(s.listMembers(func(m *member) bool { return !m.isLiar && !m.processes[0].hasExpelled(equivocator.id) })))
 		require.GreaterOrEqual(t, equivocator.processes[0].status.Batch, expected)
+	}
+	return s, linkCounts
+}
+
+func TestKnownIssueProvedEquivocatorKeepsHalfOfItsLinks(t *testing.T) {
+	t.Parallel()
+	// About three runs in four have such an equivocator.
+	const maxSeed = 10
+	keepsHalf := false
+	for seed := uint64(1); seed <= maxSeed && !keepsHalf; seed++ {
+		s, linkCounts := measureEquivocatorLinks(t, seed)
+		keepsHalf = slices.Max(linkCounts) >= (s.scenario.MemberCount-s.scenario.LiarCount)/2
+	}
+	knownissue.RequireReproduced(t, keepsHalf)
+}
+
+func TestProvedEquivocatorsLoseMostLinksAndStillFollowTheChain(t *testing.T) {
+	t.Parallel()
+	s, linkCounts := measureEquivocatorLinks(t, 1)
+	scenario, totalLinkCount := s.scenario, 0
+	// An equivocator keeps 45 of 108 links on average, with a standard deviation of 7.
+	for _, linkCount := range linkCounts {
+		totalLinkCount += linkCount
+		require.Less(t, linkCount, 45+4*7)
 	}
 	require.Less(t, totalLinkCount, 50*scenario.LiarCount)
 	// A node's pool of restricted frames admits any two of them. Only collectors keep more.

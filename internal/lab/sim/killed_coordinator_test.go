@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -87,4 +88,15 @@ func TestLinksLostOnBothSidesOfRoundStartCostNoSlot(t *testing.T) {
 		coordinator.killProcesses(false)
 		assert.Zero(t, countMissedSlotsSince(t, s, first), "earlyMask=%03b", earlyMask)
 	}
+}
+
+func TestKnownIssueKilledCoordinatorCostsSlotWithSlowSyncs(t *testing.T) {
+	t.Parallel()
+	const maxSyncDelay = 100 * time.Millisecond
+	isMissed := false
+	for offset := time.Duration(0); offset < 500*time.Millisecond && !isMissed; offset += 10 * time.Millisecond {
+		assert.Zero(t, countMissedSlots(t, maxSyncDelay, offset, false))
+		isMissed = countMissedSlots(t, maxSyncDelay, offset, true) > 0
+	}
+	knownissue.RequireReproduced(t, isMissed)
 }

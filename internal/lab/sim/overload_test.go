@@ -5,11 +5,13 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -30,6 +32,8 @@ type overloadResult struct {
 	// goodputShare is the batch count divided by the ideal one. frameRatio compares the frames of a slot with a healthy one.
 	goodputShare, frameRatio float64
 	overloaded, recovered    *paceReport
+	// hasRecovered reports that every slot is served from 3 s after the overload on.
+	hasRecovered bool
 }
 
 func (c overloadCase) buildScenario(seed uint64, memberCount int) Scenario {
@@ -79,31 +83,91 @@ func (c overloadCase) measureOverload(t *testing.T, seed uint64, memberCount, sl
 		s.limits, result.frameRatio = Limits{}, float64(frameCount)/duration.Seconds()/float64(healthyFrameCount)*healthyTime.Seconds()
 	})
 	result.overloaded = measurePace(s, slotCount, isAnyMember)
-	require.LessOrEqual(t, s.now, recoveredAt, "the first batch after the overload is late")
+	isTimely := s.now <= recoveredAt
 	s.runFor(max(0, recoveredAt-s.now-time.Millisecond))
 	result.recovered = measurePace(s, healthySlotCount, isAnyMember)
+	result.hasRecovered = isTimely && result.recovered.pairCount > 0 && result.recovered.servedCount == result.recovered.pairCount
 	requireNoViolation(t, s)
 	return result
 }
 
-// journal/overload.md lists the cases of TestOverloadSweep that miss these limits.
-func TestOverloadCostsOnlyItsShare(t *testing.T) {
-	for _, c := range []overloadCase{
-		{capacityPercent: 50}, {hasSilentThird: true, capacityPercent: 70}, {isPacketCap: true, capacityPercent: 50},
-		{isOneSite: true, hasSilentThird: true, capacityPercent: 50}, {isPacketCap: true, capacityPercent: 70}, {isOneSite: true, capacityPercent: 30},
-	} {
-		t.Run(c.String(), func(t *testing.T) {
-			t.Parallel()
-			// At half the packets, twelve seeds give shares from 0.69 to 1.05.
-			require.GreaterOrEqual(t, measureMedian(c.isPacketCap && c.capacityPercent == 50, func(seed uint64) float64 {
-				result := c.measureOverload(t, seed, 40, 60)
-				require.LessOrEqual(t, result.frameRatio, 1.3)
-				require.Positive(t, result.recovered.pairCount)
-				require.Equal(t, result.recovered.pairCount, result.recovered.servedCount)
-				return result.goodputShare
-			}), 0.7)
-		})
+// The limits of every overloadCase.
+const minGoodputShare, maxFrameRatio = 0.7, 1.3
+
+func listOverloadCases() (cases []overloadCase) {
+	for _, c := range []overloadCase{{isOneSite: true}, {isOneSite: true, hasSilentThird: true}, {}, {hasSilentThird: true}, {isPacketCap: true}, {isPacketCap: true, hasSilentThird: true}} {
+		for _, c.capacityPercent = range []int{90, 70, 50, 30} {
+			cases = append(cases, c)
+		}
 	}
+	return cases
+}
+
+// missesGoodputLimit reports the cases of TestKnownIssueOverloadWithSilentThirdCostsMoreThanItsShare.
+func (c overloadCase) missesGoodputLimit() bool {
+	return c.hasSilentThird && (c.isPacketCap || c.capacityPercent == 30 || c.capacityPercent == 50 && !c.isOneSite)
+}
+
+// missesFrameLimit reports the cases of TestKnownIssueSlightOverloadMultipliesFrames.
+func (c overloadCase) missesFrameLimit() bool {
+	return c.isOneSite && (c.capacityPercent == 90 || c.capacityPercent == 70 && !c.hasSilentThird) || c == overloadCase{isPacketCap: true, capacityPercent: 90}
+}
+
+// requireGoodput also requires the recovery of each run, and passes it to checkResult.
+func (c overloadCase) requireGoodput(t *testing.T, checkResult func(overloadResult)) {
+	// With a packet cap, the share varies by a third between seeds.
+	require.GreaterOrEqual(t, measureMedian(c.isPacketCap && (c.capacityPercent == 50 || c.capacityPercent == 90), func(seed uint64) float64 {
+		result := c.measureOverload(t, seed, 40, 60)
+		require.True(t, result.hasRecovered, "seed=%d: %s", seed, result.recovered)
+		checkResult(result)
+		return result.goodputShare
+	}), minGoodputShare)
+}
+
+// runOverloadCases runs the selected cases in parallel, and returns once all have ended.
+func runOverloadCases(t *testing.T, isSelected func(overloadCase) bool, test func(*testing.T, overloadCase)) {
+	t.Run("cases", func(t *testing.T) {
+		for _, c := range listOverloadCases() {
+			if isSelected(c) {
+				t.Run(c.String(), func(t *testing.T) { t.Parallel(); test(t, c) })
+			}
+		}
+	})
+}
+
+func TestOverloadCostsOnlyItsShare(t *testing.T) {
+	t.Parallel()
+	runOverloadCases(t, func(c overloadCase) bool { return !c.missesGoodputLimit() && !c.missesFrameLimit() }, func(t *testing.T, c overloadCase) {
+		c.requireGoodput(t, func(result overloadResult) { require.LessOrEqual(t, result.frameRatio, maxFrameRatio) })
+	})
+}
+
+// Each case misses the limit with some seeds, and keeps the others.
+func TestKnownIssueOverloadWithSilentThirdCostsMoreThanItsShare(t *testing.T) {
+	t.Parallel()
+	var isReproduced atomic.Bool
+	runOverloadCases(t, overloadCase.missesGoodputLimit, func(t *testing.T, c overloadCase) {
+		result := c.measureOverload(t, 1, 40, 60)
+		require.LessOrEqual(t, result.frameRatio, maxFrameRatio)
+		require.True(t, result.hasRecovered || c.isPacketCap && c.capacityPercent <= 50, "%s", result.recovered)
+		if t.Logf("goodputShare=%.2f hasRecovered=%t", result.goodputShare, result.hasRecovered); result.goodputShare < minGoodputShare {
+			isReproduced.Store(true)
+		}
+	})
+	knownissue.RequireReproduced(t, isReproduced.Load())
+}
+
+func TestKnownIssueSlightOverloadMultipliesFrames(t *testing.T) {
+	t.Parallel()
+	var isReproduced atomic.Bool
+	runOverloadCases(t, overloadCase.missesFrameLimit, func(t *testing.T, c overloadCase) {
+		c.requireGoodput(t, func(result overloadResult) {
+			if t.Logf("frameRatio=%.2f", result.frameRatio); result.frameRatio > maxFrameRatio {
+				isReproduced.Store(true)
+			}
+		})
+	})
+	knownissue.RequireReproduced(t, isReproduced.Load())
 }
 
 // TestOverloadSweep is a benchmark. It prints one line for each case.
@@ -111,10 +175,8 @@ func TestOverloadSweep(t *testing.T) {
 	if !*isOverloadSwept {
 		t.Skip("needs -sweep-overload")
 	}
-	for _, c := range []overloadCase{{isOneSite: true}, {isOneSite: true, hasSilentThird: true}, {}, {hasSilentThird: true}, {isPacketCap: true}, {isPacketCap: true, hasSilentThird: true}} {
-		for _, c.capacityPercent = range []int{90, 70, 50, 30} {
-			t.Run(c.String(), c.reportOverload)
-		}
+	for _, c := range listOverloadCases() {
+		t.Run(c.String(), c.reportOverload)
 	}
 }
 

@@ -66,14 +66,34 @@ func TestAbruptlyTripledRoundTripsCostNoSlot(t *testing.T) {
 	}
 }
 
+func TestKnownIssueAbruptlyQuadrupledRoundTripsCostSlots(t *testing.T) {
+	t.Parallel()
+	// About one run in four has a late slot.
+	const maxSeed = 60
+	selected, hasLateSlot := paceCase{behaviour: "silence", packetLossRate: 0.01, burstRate: 0.005, roundTripFactor: 4}, false
+	for seed := uint64(1); seed <= maxSeed && !hasLateSlot; seed++ {
+		report := selected.measureRun(t, selected.buildScenario(seed, 30), 12)
+		hasLateSlot = report.servedCount < report.pairCount
+	}
+	knownissue.RequireReproduced(t, hasLateSlot)
+}
+
+func TestSixfoldRoundTripsLeaveHalfOfBatches(t *testing.T) {
+	runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
+		for seed := uint64(1); seed <= 3; seed++ {
+			require.GreaterOrEqual(t, measureSlowCluster(t, seed, slowConditions{6, 2, 1}, leadMillis).batchCount, slowSlotCount/2, "seed=%d", seed)
+		}
+	})
+}
+
 func TestKnownIssueRoundsFailBeyondCapacity(t *testing.T) {
 	t.Parallel()
-	// About one run in three has a failed round.
+	// About one run in three has a failed round, and far fewer with a lead.
 	const maxSeed = 20
 	hasFailedRound := false
 	for seed := uint64(1); seed <= maxSeed && !hasFailedRound; seed++ {
 		report := measureSlowCluster(t, seed, slowConditions{6, 2, 1}, 0)
-		require.GreaterOrEqual(t, report.batchCount, slowSlotCount/4, "seed=%d", seed)
+		require.GreaterOrEqual(t, report.batchCount, slowSlotCount/2, "seed=%d", seed)
 		hasFailedRound = report.failedRoundCount > 0
 	}
 	knownissue.RequireReproduced(t, hasFailedRound)
