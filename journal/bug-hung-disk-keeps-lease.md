@@ -8,4 +8,6 @@ Found by a model testing standbys.
 
 **Fix.** The heartbeat says whether the archive's sync keeps the node from voting. After 5 s of that, the lease passes to a standby without such a fault.
 
-**Test.** `remote.TestLeasePassesFromHolderWithHungDisk`.
+**First attempt.** It needed 5 s without a break, so a model testing it kept the lease with hangs of 4.5 s. The time without a fault is now subtracted instead.
+
+**Tests.** `remote.TestLeasePassesFromHolderWithHungDisk`, `TestLeasePassesFromHolderWhoseDiskHangsRepeatedly`.

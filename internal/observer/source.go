@@ -143,7 +143,8 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		}
 	}
 	batchErr := s.fetchHighestBatch(ctx, min(status.Batch, archive.MaxBatch))
-	if batchErr == nil && !s.store.hasFetchedLatest.Swap(true) {
+	// Only a member that has recovered shows that no batch exists: any other source may be starting too.
+	if batchErr == nil && (status.Batch > 0 || status.Member != document.NoMember && status.State != document.StateRecovering) && !s.store.hasFetchedLatest.Swap(true) {
 		s.store.feed.NotifyArchiveChanged()
 	}
 	s.fetchMissingHandover(ctx)

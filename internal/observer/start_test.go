@@ -44,6 +44,17 @@ func TestObserverIsCatchingUpUntilSourceHasAnswered(t *testing.T) {
 	require.Contains(t, running.fetchAnswer(t, "/v1/time?nonce=00"), "catching-up")
 }
 
+func TestObserverIsCatchingUpBehindStartingObserver(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	source := startSource(t, network, network.BuildChain(5, nil))
+	upstream := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return true })))
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), upstream.url))
+	running.waitForStall(t, 0)
+	time.Sleep(2500 * time.Millisecond)
+	require.Contains(t, running.fetchAnswer(t, "/v1/time?nonce=00"), "has not yet learned the current batch")
+}
+
 func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {
 	t.Parallel()
 	network, times := newNetwork(), []int64{time.Now().Add(-time.Hour).UnixMilli()}

@@ -70,7 +70,7 @@ const REQUEST_TIMEOUT_MS = 10_000;
 /** Returns a successful response. A relative url also works behind a proxy that adds a path prefix. */
 async function fetchResponse(url: string, timeoutMs: number): Promise<Response> {
   const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) });
-  if (!response.ok) throw new Error(`GET ${url}: status ${response.status}, expected 200`);
+  if (!response.ok) throw new Error(`GET ${url}: status ${response.status}, expected 200`, { cause: response });
   return response;
 }
 

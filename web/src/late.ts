@@ -25,6 +25,7 @@ async function createExplanation(batch: number): Promise<Child> {
     const rows = trace.explanation.flatMap(({ label, text }) => [createElement("dt", {}, label), createElement("dd", {}, text)]);
     return rows.length > 0 ? createElement("dl", { class: "facts" }, ...rows) : `This node lacks the batch before ${batch}.`;
   } catch (error) {
+    if (error instanceof Error && error.cause instanceof Response && error.cause.status === 404) return `This node serves no trace of batch ${batch}.`;
     return `No explanation of batch ${batch}: ${formatError(error)}`;
   }
 }

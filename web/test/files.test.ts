@@ -146,7 +146,17 @@ testInBrowsers("verifying files", async (context, page) => {
   });
 
   await context.test("an RFC 3161 token and its original are not checked", async () => {
-    assert.deepEqual(await listOutcomes({ "l1.tsr": Buffer.from([0x30, 0x82, 1, 0, ...Array(256).fill(0)]), "l2.txt": "contract" }), ["failed", "failed"]);
+    const tokenStart = "3082040030030201003082030006092a864886f70d010702a0820300308202f0020103310d300b06096086480165030402013081f0060b2a864886f70d0109100104";
+    assert.deepEqual(await listOutcomes({ "l1.tsr": Buffer.from(tokenStart.padEnd(2056, "0"), "hex"), "l2.txt": "contract" }), ["failed", "failed"]);
+  });
+
+  await context.test("another DER file can be an altered original", async () => {
+    assert.deepEqual(await listOutcomes({ "m1.der": Buffer.from([0x30, 0x82, 1, 0, ...Array(256).fill(1)]), "m2.json": await stampContents(url, "another version") }), ["mismatched", "valid"]);
+  });
+
+  await context.test("a stamped certificate with a malformed encoding is refused", async () => {
+    const forged = certificate.replace(/"encoded":\s*"/, (prefix) => `${prefix}0x`);
+    assert.deepEqual(await listOutcomes({ "n1.json": forged, "n2.json": await stampContents(url, forged) }), ["refused", "valid"]);
   });
 
   await context.test("a number outside the range of batches is an input error", async () => {

@@ -36,9 +36,10 @@ const (
 type contender struct {
 	connectedAt, heardAt time.Time
 	hasLinks             bool
-	// diskChangedAt is when report last began or ended a disk fault.
-	report        NodeReport
-	diskChangedAt time.Time
+	// diskChangedAt is when report last began or ended a disk fault, and diskFaultBalance the balance at that time.
+	report           NodeReport
+	diskChangedAt    time.Time
+	diskFaultBalance time.Duration
 	// pendingCount counts the ordered calls without a response. It has been above 0 since pendingAt.
 	pendingCount int
 	pendingAt    time.Time
@@ -183,7 +184,7 @@ func (l *lease) findPassReason(now time.Time, candidate *contender, period time.
 	case isNext && min(unblockedDuration, now.Sub(l.holder.heardAt)) >= silenceTimeout:
 		return "the holder is silent"
 	case !hasHadTimeToLink:
-	case l.holder.hasLastingDiskState(now, true) && candidate.hasLastingDiskState(now, false):
+	case l.holder.computeDiskFaultBalance(now) == diskFaultTimeout && candidate.hasWorkingDisk(now):
 		return "the holder's disk keeps it from voting"
 	case isNext && l.shownBatch > l.progress.Batch && min(unblockedDuration, now.Sub(l.shownAt)) >= lagTimeout:
 		return reasonLag
@@ -210,6 +211,10 @@ func (l *lease) isHeldByOther(sender *contender) bool {
 
 // handleHeartbeat returns a reason if the lease has passed to sender, and the node that has lost it, if any.
 func (l *lease) handleHeartbeat(now time.Time, sender *contender, hasLinks bool, period time.Duration) (reason string, previous *contender) {
+	if l.holder != nil && !l.restoration.admitsHolder(l.holder.report, l.progress.Batch) {
+		previous, l.holder, l.changedAt = l.holder, nil, now
+		return "", previous
+	}
 	if l.holder != nil && l.holder.pendingCount > 0 && now.Sub(l.holder.pendingAt) >= blockedDuration {
 		l.blockedAt = now
 	}

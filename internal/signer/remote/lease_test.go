@@ -133,6 +133,33 @@ func TestLeasePassesFromHolderWithHungDisk(t *testing.T) {
 	require.Same(t, &f.standby, f.holder)
 }
 
+func TestLeasePassesFromHolderWhoseDiskHangsRepeatedly(t *testing.T) {
+	f := startLease(t)
+	f.standby.setReport(f.now, NodeReport{IsStarted: true})
+	for _, hasFault := range []bool{true, false} {
+		f.primary.setReport(f.now, NodeReport{IsStarted: true, HasDiskFault: hasFault})
+		require.Zero(t, f.runUntilPass(map[bool]time.Duration{true: 4500 * time.Millisecond, false: 500 * time.Millisecond}[hasFault], &f.standby, &f.primary))
+	}
+	f.primary.setReport(f.now, NodeReport{IsStarted: true, HasDiskFault: true})
+	require.Equal(t, time.Second, f.runUntilPass(diskFaultTimeout, &f.standby, &f.primary))
+}
+
+func TestRestoredSignerTakesLeaseFromStandbyWhileOtherNodeImports(t *testing.T) {
+	f, certificates := &leaseFixture{now: time.Unix(1, 0)}, []*x509.Certificate{{Raw: []byte("standby")}, {Raw: []byte("primary")}}
+	f.lease = lease{contenders: []*contender{&f.standby, &f.primary}, changedAt: f.now, restoration: &restoration{listedNodes: certificates, latestBatch: 5}}
+	f.standby.report = NodeReport{IsStarted: true, LatestBatch: 5}
+	require.Positive(t, f.runUntilPass(time.Second, &f.standby))
+
+	f.restoration.addAbsentNode(certificates[1])
+	require.Zero(t, f.runUntilPass(time.Minute, &f.standby))
+	require.Nil(t, f.holder)
+
+	f.primary.report = NodeReport{IsStarted: true, LatestBatch: 15}
+	f.restoration.addReport(certificates[1], f.primary.report)
+	require.Positive(t, f.runUntilPass(time.Second, &f.standby, &f.primary))
+	require.Same(t, &f.primary, f.holder)
+}
+
 func TestRestoredSignerGrantsLeaseOnlyToNodeWithLatestHistory(t *testing.T) {
 	for _, importedBatch := range []uint64{0, 15} {
 		f, certificates := &leaseFixture{now: time.Unix(1, 0)}, []*x509.Certificate{{Raw: []byte("standby")}, {Raw: []byte("primary")}}

@@ -89,18 +89,21 @@ func (s *server) exchangeNodeState(session *serverSession, call *request, result
 func (s *server) handleHeartbeat(session *serverSession, call *request, result *response) {
 	s.leaseMutex.Lock()
 	defer s.leaseMutex.Unlock()
-	session.setReport(time.Now(), call.nodeReport)
-	if s.lease.restoration.addReport(session.certificate, call.nodeReport); s.lease.restoration.awaitsNodes() {
+	if !session.report.IsStarted {
+		s.lease.restoration.addReport(session.certificate, call.nodeReport)
+	}
+	if session.setReport(time.Now(), call.nodeReport); s.lease.restoration.awaitsNodes() {
 		s.restorationWarnings.Do(func() {
 			s.logger.Warn("no node gets the lease, because an absent one may hold an imported history; start it, or remove it from node_certificates_file and restart the signer",
 				"absent_subject", s.lease.restoration.absentNodes[0].Subject.String())
 		})
 	}
-	if reason, previous := s.lease.handleHeartbeat(time.Now(), &session.contender, call.hasLinks, s.getPeriod()); reason != "" {
+	reason, previous := s.lease.handleHeartbeat(time.Now(), &session.contender, call.hasLinks, s.getPeriod())
+	if reason != "" {
 		session.logger.Info("node takes the lease", "reason", reason)
-		if previous != nil {
-			s.sessions[previous].closeConnection()
-		}
+	}
+	if previous != nil {
+		s.sessions[previous].closeConnection()
 	}
 	switch result.progress, result.unixMillis = s.lease.progress, s.readWallClock().UnixMilli(); {
 	case errors.Is(s.haltCause, guard.ErrSecondProcess):

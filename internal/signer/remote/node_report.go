@@ -29,22 +29,31 @@ func (report *NodeReport) Transcode(c *codec.Codec) {
 
 func (node *contender) setReport(now time.Time, report NodeReport) {
 	if report.HasDiskFault != node.report.HasDiskFault || report.IsStarted != node.report.IsStarted {
-		node.diskChangedAt = now
+		node.diskFaultBalance, node.diskChangedAt = node.computeDiskFaultBalance(now), now
 	}
 	node.report = report
 }
 
-// hasLastingDiskState reports whether node has reported hasFault throughout the last diskFaultTimeout.
-func (node *contender) hasLastingDiskState(now time.Time, hasFault bool) bool {
-	return node.report.IsStarted && node.report.HasDiskFault == hasFault && now.Sub(node.diskChangedAt) >= diskFaultTimeout
+// computeDiskFaultBalance returns the time with a disk fault minus that without, limited to 0 to diskFaultTimeout. A sync that ends between two hangs thus resets nothing.
+func (node *contender) computeDiskFaultBalance(now time.Time) time.Duration {
+	elapsed := min(now.Sub(node.diskChangedAt), diskFaultTimeout)
+	if !node.report.HasDiskFault {
+		elapsed = -elapsed
+	}
+	return min(max(node.diskFaultBalance+elapsed, 0), diskFaultTimeout)
+}
+
+// hasWorkingDisk reports whether node has reported no disk fault throughout the last diskFaultTimeout.
+func (node *contender) hasWorkingDisk(now time.Time) bool {
+	return node.report.IsStarted && !node.report.HasDiskFault && now.Sub(node.diskChangedAt) >= diskFaultTimeout
 }
 
 // restoration lasts from a start with a vote log that `recover` has recreated until the signer learns a later batch.
 // The holder then replies for the member with its own history, of which `import` may have given another node more.
 type restoration struct {
-	// absentNodes holds the listed certificates with which no node has reported its archive.
-	absentNodes []*x509.Certificate
-	// latestBatch is the highest that the signer holds or a node has reported.
+	// absentNodes holds those of listedNodes with which no connected node has reported its archive.
+	listedNodes, absentNodes []*x509.Certificate
+	// latestBatch is the highest that the signer holds or a node had when it connected. Later reports do not count, or two nodes that follow a running network would displace each other.
 	latestBatch uint64
 }
 
@@ -54,9 +63,16 @@ func (state *restoration) addReport(certificate *x509.Certificate, report NodeRe
 	}
 }
 
-// awaitsNodes reports whether only an absent node could hold a batch.
+// addAbsentNode notes a disconnection, because `import` needs a stopped node.
+func (state *restoration) addAbsentNode(certificate *x509.Certificate) {
+	if state != nil && slices.ContainsFunc(state.listedNodes, certificate.Equal) {
+		state.absentNodes = append(slices.DeleteFunc(state.absentNodes, certificate.Equal), certificate)
+	}
+}
+
+// awaitsNodes reports whether an absent node could hold a later batch.
 func (state *restoration) awaitsNodes() bool {
-	return state != nil && state.latestBatch == 0 && len(state.absentNodes) > 0
+	return state != nil && len(state.absentNodes) > 0
 }
 
 // admitsHolder reports whether a node with report lacks no batch that another has shown and the signer, at signerBatch, cannot supply.

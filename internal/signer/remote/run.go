@@ -295,7 +295,8 @@ func (p *process) serveNodes(parent context.Context) error {
 		s.boards[TopicMember].putPage(nil, SealsPage, *content)
 	}
 	if summary := rules.BuildSummary(); summary.IsRiskAccepted() && summary.GetFloor() != (signer.Position{}) {
-		s.restorationWarnings.Interval, s.lease.restoration = warningInterval, &restoration{p.channel.ListTrustedCertificates(), s.lease.progress.Batch}
+		certificates := p.channel.ListTrustedCertificates()
+		s.restorationWarnings.Interval, s.lease.restoration = warningInterval, &restoration{certificates, slices.Clone(certificates), s.lease.progress.Batch}
 	}
 	p.Logger.Info("signer started", "network_id", p.trust.GetLatestVerifier().NetworkID, "listen_address", listener.Addr(), "version", version.ReadBuild().Version)
 	var maintenance sync.WaitGroup

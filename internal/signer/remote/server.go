@@ -149,6 +149,10 @@ func (s *server) serveCalls(session *serverSession) error {
 		s.leaseMutex.Lock()
 		s.lease.removeContender(time.Now(), &session.contender)
 		delete(s.sessions, &session.contender)
+		s.lease.restoration.addAbsentNode(session.certificate)
+		for _, other := range s.sessions {
+			s.lease.restoration.addReport(other.certificate, other.report)
+		}
 		s.leaseMutex.Unlock()
 		session.closeConnection()
 		close(ordered)

@@ -19,7 +19,9 @@ const MAX_LINE_COUNT = 20;
 
 type Kind = "genesis" | "checkpoint" | "document" | "token" | "other";
 
-const DOCUMENT_TYPE_PATTERN = /"type"\s*:\s*"(certificate|round|receipts?|seal|entry_proof|evidence|evidence_list|handovers?)"/;
+const DOCUMENT_TYPE_PATTERN = /"type"\s*:\s*"(certificate|round|receipts?|seal|entry_proof|evidence|evidence_list|handovers?)"/i;
+/** The DER object identifier id-ct-TSTInfo of RFC 3161, which follows a token's first few fields. */
+const TOKEN_CONTENT_TYPE = "\x06\x0b\x2a\x86\x48\x86\xf7\x0d\x01\x09\x10\x01\x04";
 
 function isJSONObject(text: string): boolean {
   try {
@@ -33,12 +35,11 @@ function isJSONObject(text: string): boolean {
 async function classifyFile(file: File): Promise<{ kind: Kind; mayBeOriginal: boolean; hasDigest: boolean }> {
   const content = await readContent(file).catch(() => new Uint8Array());
   if (isBundle(content)) return { kind: "document", mayBeOriginal: false, hasDigest: false };
-  // A DER sequence of over 255 bytes, as every RFC 3161 token is.
-  if (content[0] === 0x30 && content[1] === 0x82) return { kind: "token", mayBeOriginal: false, hasDigest: false };
+  if (content[0] === 0x30 && String.fromCharCode(...content.subarray(0, 256)).includes(TOKEN_CONTENT_TYPE)) return { kind: "token", mayBeOriginal: false, hasDigest: false };
   const rawText = decodeText(content.subarray(0, MAX_DOCUMENT_SIZE));
   const text = rawText.replace(/\\u(00[0-7][0-9a-f])/gi, (_, code: string) => String.fromCharCode(parseInt(code, 16)));
   const [type, hasEncoding] = [/"type"\s*:\s*"(\w+)"/.exec(text)?.[1], /"encoded"\s*:\s*"[0-9a-f]{32}/i.test(text)];
-  if (type !== "checkpoint" && type !== "genesis" && hasEncoding && DOCUMENT_TYPE_PATTERN.test(text)) {
+  if (type !== "checkpoint" && type !== "genesis" && (hasEncoding || /"header_hash"\s*:/.test(text)) && DOCUMENT_TYPE_PATTERN.test(text)) {
     return { kind: "document", mayBeOriginal: false, hasDigest: /"type"\s*:\s*"(receipt|seal|entry_proof)"/.test(text) };
   }
   // The node's genesis must not stand in for an empty or damaged one of the user's.
