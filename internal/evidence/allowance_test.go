@@ -199,3 +199,23 @@ func TestKnownIssueOwnClaimsDelayProof(t *testing.T) {
 	require.True(t, isProved(60), "control: the claims fit in one page")
 	knownissue.RequireReproduced(t, !isProved(1000))
 }
+
+// Expected failure: to a node that does not advance, the network's current rounds are distant ones.
+func TestKnownIssueStuckNodeExpelsHonestPeer(t *testing.T) {
+	isExpelled := func(isAdvancing bool) bool {
+		c := newModelCluster(t, 4, 3)
+		node := c.nodes[0]
+		node.table.LimitSize = defaultSenderQuota * 16 / 3 * 480
+		for range 5000 {
+			c.sendStatement(1, c.buildStatement(protocol.TypeCommit, c.round, 0), node)
+			if isAdvancing {
+				deliverCertificate(c.signCurrentRound(protocol.TypeCommit, 1, 2, 3), node)
+			}
+			c.round++
+			c.runFor(period)
+		}
+		return node.IsExpelled(c.now, 1)
+	}
+	require.False(t, isExpelled(true), "control: the node follows the chain")
+	knownissue.RequireReproduced(t, isExpelled(false))
+}

@@ -105,14 +105,21 @@ func TestKillBeforePassLosesNoStatement(t *testing.T) {
 	requireProofAfterKill(t, service, network)
 }
 
-func TestShutdownMovesTheReceivedLogToTheTable(t *testing.T) {
-	t.Parallel()
+// closeServiceAfterVote returns a service that received one commit vote and then shut down cleanly.
+func closeServiceAfterVote(t *testing.T) (*Service, *testnet.Network) {
+	t.Helper()
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	service, err := New(buildConfig(t, network.Trust))
 	require.NoError(t, err)
 	service.restoreStatements()
 	sendVote(service, network, protocol.TypeCommit, 1)
 	require.NoError(t, service.Close())
+	return service, network
+}
+
+func TestShutdownMovesTheReceivedLogToTheTable(t *testing.T) {
+	t.Parallel()
+	service, network := closeServiceAfterVote(t)
 	require.Zero(t, countReceived(t, service.config.DataDirectory))
 	requireProofAfterKill(t, service, network)
 }
@@ -235,12 +242,7 @@ func TestTruncatedTableOfUnderAPageIsWrittenAgain(t *testing.T) {
 
 func TestHalfSurvivesDamageToTheRestOfTheTable(t *testing.T) {
 	t.Parallel()
-	network := testnet.New(4, 1, protocol.GetDefaultParameters())
-	stopped, err := New(buildConfig(t, network.Trust))
-	require.NoError(t, err)
-	stopped.restoreStatements()
-	sendVote(stopped, network, protocol.TypeCommit, 1)
-	require.NoError(t, stopped.Close())
+	stopped, network := closeServiceAfterVote(t)
 	table, err := os.OpenFile(filepath.Join(stopped.config.DataDirectory, evidencelog.DirectoryName, tableFileName), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = table.Write(make([]byte, 2*4096))
