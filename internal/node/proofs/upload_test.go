@@ -17,12 +17,15 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
-// serveUploads confirms each upload on listener, and passes it to handleTransfer.
+// serveUploads confirms each upload on listener, and passes it to handleTransfer. It declines other queries.
 func serveUploads(listener net.Listener, handleTransfer func(*evidence.Transfer)) {
-	const preambleSize, bodySizeOffset = 68, 21
+	const preambleSize, bodySizeOffset, uploadMarker = 68, 21, 0xff
 	for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 		var preamble [preambleSize]byte
-		_, _ = io.ReadFull(connection, preamble[:])
+		if _, err := io.ReadFull(connection, preamble[:]); err != nil || preamble[bodySizeOffset-1] != uploadMarker {
+			_ = connection.Close()
+			continue
+		}
 		body, _ := io.ReadAll(io.LimitReader(connection, int64(binary.BigEndian.Uint32(preamble[bodySizeOffset:]))))
 		if received := new(upload); codec.Decode(body, received) == nil {
 			_, _ = connection.Write([]byte{1})
