@@ -10,7 +10,7 @@ Found by a model testing the page in Chromium.
 | An RFC 3161 token and its original were "Refused". | They were parsed as JSON. | They are "Not checked". |
 | An explanation stayed outdated, or denied a trace that a dead node could not serve. | It was fetched once, and every error read alike. | It is fetched again, and shows the error. |
 
-A model testing these fixes forged an encoding with a letter O or `0x`, and passed any DER file as a token. A key `header_hash` now marks a document too, and a token needs its content type. Accepting any letters as an encoding would refuse invoices with a base64 attachment again.
+A model testing these fixes forged an encoding with a letter O or `0x`, and passed any DER file as a token. A key `header_hash` now marks a document too, and a token needs its content type. It also passed a proxy's error as `genesis.json`, which now counts as the genesis unless it is an original. Accepting any letters as an encoding would refuse invoices with a base64 attachment again.
 
 **Rejected.** Parsing the file to classify it: a forger then only has to add a trailing comma. Marking a valid certificate beside an unrelated receipt as "Not the original": users drop such sets together, so the receipt says that it matches none.
 

@@ -183,6 +183,10 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.ok(await page.locator("#verdicts").evaluate((list) => list.scrollHeight <= list.clientHeight + 1));
   });
 
+  await context.test("a failed download of the genesis is refused beside a receipt", async () => {
+    assert.deepEqual(await listOutcomes({ "genesis.json": '{"error":"bad gateway"}', "o1.json": await stampContents(url, "contract") }), ["refused", "failed"]);
+  });
+
   await context.test("nothing is valid after the user's genesis was refused", async () => {
     assert.deepEqual(await listOutcomes({ "beside.json": certificate, "ours.json": genesis.replace("Acme", "Acne") }), ["failed", "refused"]);
     assert.equal(await page.locator("[data-verdict=valid]").count(), 0);

@@ -16,6 +16,7 @@ export interface FileVerdict {
 const MAX_BUNDLE_SIZE = 1 << 20;
 const HANDOVERS_TIMEOUT_MS = 2000;
 const MAX_LINE_COUNT = 20;
+const GENESIS_FILE_NAME = "genesis.json";
 
 type Kind = "genesis" | "checkpoint" | "document" | "token" | "other";
 
@@ -43,18 +44,18 @@ async function classifyFile(file: File): Promise<{ kind: Kind; mayBeOriginal: bo
     return { kind: "document", mayBeOriginal: false, hasDigest: /"type"\s*:\s*"(receipt|seal|entry_proof)"/.test(text) };
   }
   // The node's genesis must not stand in for an empty or damaged one of the user's.
-  const isNamedGenesis = file.name === "genesis.json";
+  const isNamedGenesis = file.name === GENESIS_FILE_NAME;
   const kind = type === "checkpoint" || type === "genesis" ? type : isNamedGenesis ? "genesis" : "other";
   const hasNetworkFields = hasEncoding || /"(network_id|identity_key)"\s*:\s*"[0-9a-f]{64}"/i.test(text);
   return { kind, mayBeOriginal: !hasNetworkFields && (!isNamedGenesis || isJSONObject(rawText)), hasDigest: false };
 }
 
 /** Beside a receipt, seal or entry proof, a "type" field or a name alone does not make an original file a genesis or a checkpoint. */
-async function classifyFiles(files: File[]): Promise<Map<File, Kind>> {
+async function classifyFiles(files: File[], isGenesisNameDecisive: boolean): Promise<Map<File, Kind>> {
   const classified = [];
   for (const file of files) classified.push({ file, ...(await classifyFile(file)) });
   const mayHaveOriginal = classified.some(({ hasDigest }) => hasDigest);
-  return new Map(classified.map(({ file, kind, mayBeOriginal }) => [file, mayHaveOriginal && mayBeOriginal ? "other" : kind]));
+  return new Map(classified.map(({ file, kind, mayBeOriginal }) => [file, mayHaveOriginal && mayBeOriginal && !(isGenesisNameDecisive && file.name === GENESIS_FILE_NAME) ? "other" : kind]));
 }
 
 async function readDroppedFile(file: File): Promise<Uint8Array> {
@@ -84,8 +85,8 @@ function summarizeFile(fileName: string, verdicts: Verdict[], success: FileVerdi
 }
 
 /** Verifies the files of one drop: a genesis first, then a checkpoint, then the rest, which must fit one history. */
-export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
-  const kinds = await classifyFiles(files);
+export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean, isGenesisNameDecisive = false): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
+  const kinds = await classifyFiles(files, isGenesisNameDecisive);
   const readFiles = (kind: string) => Promise.all(files.filter((file) => kinds.get(file) === kind).map(async (file) => ({ file, name: file.name, content: await readContent(file) })));
   const [genesisFiles, checkpointFiles] = [await readFiles("genesis"), await readFiles("checkpoint")];
   const loaded = trust.replaceGenesis(genesisFiles, checkpointFiles);
@@ -108,6 +109,8 @@ export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: 
     return { file, verdict, claims, isDocument: kinds.get(file) === "document" };
   });
   await compareOriginals([...roots, ...results]);
+  // A file of that name that is no original is the user's genesis, such as a failed download.
+  if (results.some(({ file, verdict }) => file.name === GENESIS_FILE_NAME && verdict.outcome !== "matched" && kinds.get(file) === "other")) return verifyFiles(trust, files, isNodeReachable, true);
   if ([...kinds.values()].includes("token")) {
     for (const { verdict } of results.filter(({ verdict, isDocument }) => !isDocument && (verdict.outcome === "refused" || verdict.outcome === "mismatched"))) {
       [verdict.outcome, verdict.text] = ["failed", 'This may be an RFC 3161 token or its original, which the page cannot check. Use "laketon verify --file".'];
