@@ -7,8 +7,12 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// paceIntervalCount is the number of intervals of which a pace is the median, so that one outage does not lower it.
-const paceIntervalCount = 3
+const (
+	// paceIntervalCount is the number of intervals of which a pace is the shortest, so that outages do not lower it.
+	paceIntervalCount = 3
+	// maxSlowAgeFactor times the stamp timeout limits the age of a win at any pace: 5.2 s by default.
+	maxSlowAgeFactor = 2
+)
 
 // batchPace is the certified time between the batches up to batch.
 type batchPace struct {
@@ -27,8 +31,7 @@ func (meter *paceMeter) measurePace(certificate *document.Certificate) batchPace
 	for index := range len(times) - 1 {
 		intervals[index] = time.Duration(times[index+1]-times[index]) * time.Millisecond
 	}
-	slices.Sort(intervals[:])
-	return batchPace{certificate.Batch, intervals[paceIntervalCount/2]}
+	return batchPace{certificate.Batch, slices.Min(intervals[:])}
 }
 
 func (client *Client) recordPace(pace batchPace) {
@@ -48,5 +51,6 @@ func (client *Client) isCurrentAtSlowPace(certificate *document.Certificate) boo
 	defer client.mutex.Unlock()
 	pace, age := client.pace, now.Sub(time.UnixMilli(certificate.TimeUnixMillis))
 	isSlow := pace.batch >= certificate.Batch && pace.interval > parameters.GetPeriod()*3/2
-	return isSlow && client.seenBatch < certificate.Batch+uint64(parameters.SealLag) && age >= 0 && age < time.Duration(parameters.SealLag+1)*pace.interval
+	maxAge := min(time.Duration(parameters.SealLag+1)*pace.interval, maxSlowAgeFactor*parameters.GetStampTimeout())
+	return isSlow && client.seenBatch < certificate.Batch+uint64(parameters.SealLag) && age >= 0 && age < maxAge
 }

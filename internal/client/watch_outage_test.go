@@ -225,32 +225,44 @@ func TestWatchFollowsLoadBalancerFromStaleNode(t *testing.T) {
 	})
 }
 
-// No time request succeeds. Each certificate arrives one interval after its time, and the last is checked after a further delay.
+// No time request succeeds. The last of four certificates is checked at the given age.
 func TestConfirmCurrentFollowsSlowPace(t *testing.T) {
-	const interval, batchCount = 3 * outagePeriod, 4
-	var certificates []*document.Certificate
-	for _, certificate := range network.BuildChain(batchCount, func(header *protocol.Header) { header.TimeUnixMillis += (interval - outagePeriod).Milliseconds() }) {
-		certificates = append(certificates, renderCertificate(t, network, certificate))
-	}
-	for delay, expected := range map[time.Duration]bool{0: true, 3 * interval: false} {
+	const slow, outage = 3 * outagePeriod, 12 * time.Second
+	for _, test := range []struct {
+		intervals [3]time.Duration
+		age       time.Duration
+		expected  bool
+	}{
+		{[3]time.Duration{slow, slow, slow}, slow, true},
+		{[3]time.Duration{slow, slow, slow}, 3 * slow, false},
+		{[3]time.Duration{outage, outage, outagePeriod}, 2 * slow, false},
+		{[3]time.Duration{outage, outage, outage}, outage / 2, false},
+	} {
+		var certificates []*document.Certificate
+		for _, certificate := range network.BuildChain(len(test.intervals)+1, func(header *protocol.Header) {
+			if header.Batch > 1 {
+				header.TimeUnixMillis += (test.intervals[header.Batch-2] - outagePeriod).Milliseconds()
+			}
+		}) {
+			certificates = append(certificates, renderCertificate(t, network, certificate))
+		}
+		last := certificates[len(test.intervals)]
 		synctest.Test(t, func(t *testing.T) {
-			time.Sleep(time.Until(time.UnixMilli(certificates[0].TimeUnixMillis)))
+			time.Sleep(time.Until(time.UnixMilli(last.TimeUnixMillis).Add(test.age)))
 			nodes := newMemoryClient(t, network, nil, "own.invalid")
-			nodes.HTTPClient.Transport = scriptedTransport{refuseAsStale, func(request *http.Request, sendEvent func(string, any)) {
+			nodes.HTTPClient.Transport = scriptedTransport{refuseAsStale, func(_ *http.Request, sendEvent func(string, any)) {
 				for _, certificate := range certificates {
-					waitForAnswerDelay(request, interval)
 					sendEvent(document.EventCertificate, certificate)
 				}
 			}}
 			require.ErrorIs(t, nodes.Watch(t.Context(), client.WatchOptions{FromBatch: 1}, func(event client.Event) error {
-				if event.Certificate.Batch < batchCount {
+				if event.Certificate.Batch < last.Batch {
 					return nil
 				}
 				return errFinished
 			}), errFinished)
-			time.Sleep(delay)
-			actual, _ := nodes.ConfirmCurrent(t.Context(), certificates[batchCount-1])
-			require.Equal(t, expected, actual, "delay=%s", delay)
+			actual, _ := nodes.ConfirmCurrent(t.Context(), last)
+			require.Equal(t, test.expected, actual, "%+v", test)
 		})
 	}
 }

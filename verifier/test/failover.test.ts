@@ -219,10 +219,10 @@ test('a watch follows a load balancer from a stale node', (context) => {
   return watchStaleNode(context, [OWN_URL], () => ++streamCount > 1, () => true);
 });
 
-test('a pace is the median interval, so one outage does not lower it', () => {
+test('a pace is the shortest of three intervals, so outages do not lower it', () => {
   const meter = new PaceMeter();
   const intervals = [0, 500, 60_000, 60_500, 62_000, 63_500, 65_000].map((time, index) => (meter.recordCertificate(index + 1, time), meter.computeInterval(index + 1)));
-  assert.deepEqual(intervals, [0, 0, 500, 500, 1500, 1500, 1500]);
+  assert.deepEqual(intervals, [0, 0, 0, 500, 500, 500, 1500]);
   assert.equal(meter.computeInterval(8), 0);
 });
 

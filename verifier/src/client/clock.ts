@@ -62,7 +62,7 @@ export class LocalClock {
   }
 }
 
-/** The number of intervals of which a pace is the median, so that one outage does not lower it. */
+/** The number of intervals of which a pace is the shortest, so that outages do not lower it. */
 const PACE_INTERVAL_COUNT = 3;
 
 /** Measures the certified time between the last consecutive batches of a watch. */
@@ -78,6 +78,6 @@ export class PaceMeter {
   /** Returns 0 for a batch that no watch has reached. An interval that is not yet known counts as 0. */
   computeInterval(batch: number): number {
     const intervals = this.#timesUnixMillis.slice(1).map((time, index) => time - (this.#timesUnixMillis[index] ?? time));
-    return batch <= this.#batch ? intervals.sort((a, b) => b - a)[(PACE_INTERVAL_COUNT - 1) / 2] ?? 0 : 0;
+    return batch <= this.#batch && intervals.length === PACE_INTERVAL_COUNT ? Math.min(...intervals) : 0;
   }
 }

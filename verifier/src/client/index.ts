@@ -276,7 +276,8 @@ export class Client {
   #isCurrentAtSlowPace({ batch, time_unix_ms: timeUnixMillis }: Certificate): boolean {
     const [{ sealLag, periodMillis }, intervalMillis] = [this.#pool.getParameters(), this.#pool.pace.computeInterval(batch)];
     const ageMillis = Math.max(Date.now(), this.#clock.computeInterval(this.#computeTimeAgeLimit())?.earliestUnixMillis ?? 0) - timeUnixMillis;
-    return intervalMillis > 1.5 * periodMillis && this.#pool.seen.batch < batch + sealLag && ageMillis >= 0 && ageMillis < (sealLag + 1) * intervalMillis;
+    const maxAgeMillis = Math.min((sealLag + 1) * intervalMillis, 2 * this.#pool.computeStampTimeout());
+    return intervalMillis > 1.5 * periodMillis && this.#pool.seen.batch < batch + sealLag && ageMillis >= 0 && ageMillis < maxAgeMillis;
   }
 
   /** Returns undefined if a new time answer could show that certificate is current. */
