@@ -18,4 +18,7 @@ func (e *Engine) AdmitGatewayStatement(statement protocol.GatewayStatement) (sig
 }
 
 // IsGatewayAbsent reports whether this member stands out of the lottery because other gateways certify batches without its own.
-func (e *Engine) IsGatewayAbsent() bool { return e.payload.Seals.IsGatewayAbsent() }
+// A node that does not vote, such as a standby, signs nothing for the gateway and so cannot tell.
+func (e *Engine) IsGatewayAbsent() bool {
+	return e.payload.Seals.IsGatewayAbsent() && e.GetStatus().State == StateVoting
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -17,9 +18,14 @@ func TestMemberThatStandsOutLeadsNoBatchWhoseAnnouncementsItMissed(t *testing.T)
 	scenario.AbsentGatewayCount, scenario.FaultDuration = 1, 40*time.Second
 	s := New(scenario)
 	isLost := func(batch uint64) bool { return batch%2 == 0 }
+	droppedCount := 0
 	s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
 		ticket, isTicket := message.Body.(*wire.Ticket)
-		return isTicket && !s.hasGateway(to) && isLost(ticket.Batch)
+		isDropped := isTicket && !s.hasGateway(to) && isLost(ticket.Batch)
+		if isDropped {
+			droppedCount++
+		}
+		return isDropped
 	}})
 	_, err := s.Run()
 	require.NoError(t, err)
@@ -33,6 +39,7 @@ func TestMemberThatStandsOutLeadsNoBatchWhoseAnnouncementsItMissed(t *testing.T)
 	}
 	t.Logf("batchCount=%d ledCountsByLoss=%v", len(sealed)+len(void), ledCounts)
 	require.Greater(t, len(sealed)+len(void), 30)
+	require.Greater(t, droppedCount, 30)
 	require.Zero(t, ledCounts[true])
 	require.Zero(t, ledCounts[false])
 }
@@ -50,4 +57,19 @@ func TestBatchesGoOnWhileEveryMemberStandsOut(t *testing.T) {
 	})
 	_, err := s.Run()
 	require.NoError(t, err)
+}
+
+func TestOnlyVotingNodeReportsAbsentGateway(t *testing.T) {
+	t.Parallel()
+	scenario := enableGateways(NewHealthyScenario(1, 4))
+	scenario.AbsentGatewayCount = 1
+	s := New(scenario)
+	_, err := s.Run()
+	require.NoError(t, err)
+	for _, m := range s.listMembers((*member).isHonest) {
+		engine := m.processes[0].engine
+		require.Equal(t, !s.hasGateway(m.id), engine.IsGatewayAbsent())
+		engine.HaltSigning(consensus.ReasonFork)
+		require.False(t, engine.IsGatewayAbsent())
+	}
 }
