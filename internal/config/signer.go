@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"slices"
 
@@ -22,6 +23,8 @@ type Channel struct {
 	TrustedFile string
 	// requiresListedPeer excludes authorities. `openssl req -x509` makes a node's certificate one, with which that node could admit others.
 	requiresListedPeer bool
+	// peerHost is the host that a node dials, and is empty at a signer.
+	peerHost string
 }
 
 // LoadTLSConfig reads the files, and returns a configuration for mutual TLS in either role.
@@ -47,13 +50,21 @@ func (channel Channel) CheckCertificates() (*tls.Certificate, error) {
 	for _, encoded := range loaded.listed {
 		trusted, err := x509.ParseCertificate(encoded)
 		if err == nil {
-			if err = checkUsage(trusted, peerUsage); err == nil {
+			if err = errors.Join(checkUsage(trusted, peerUsage), channel.checkPeerHost(trusted)); err == nil {
 				return loaded.certificate, nil
 			}
 		}
 		failures = append(failures, err)
 	}
 	return loaded.certificate, fmt.Errorf("%s has no usable certificate: %w", channel.TrustedFile, errors.Join(failures...))
+}
+
+// checkPeerHost accepts an authority that names no host, because the signer's certificate is then another one.
+func (channel Channel) checkPeerHost(trusted *x509.Certificate) error {
+	if channel.peerHost == "" || trusted.IsCA && len(trusted.DNSNames)+len(trusted.IPAddresses) == 0 {
+		return nil
+	}
+	return trusted.VerifyHostname(channel.peerHost)
 }
 
 // checkUsage verifies the validity period and the extended key usage of certificate alone.
@@ -94,6 +105,7 @@ func (file *configFile) buildSignerClient(directory string) (client *SignerClien
 		return nil, "", nil
 	}
 	client = &SignerClient{Address: file.SignerAddress}
+	client.Channel.peerHost, _, _ = net.SplitHostPort(file.SignerAddress) // An invalid address is reported below.
 	invalidKey, err = findInvalidKey([]keyResult{
 		{"signer_address", protocol.ValidateAddress(file.SignerAddress)},
 		{"signer_certificate_file", resolvePath(directory, &client.Channel.TrustedFile, file.SignerTrustedFile)},

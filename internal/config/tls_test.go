@@ -113,7 +113,7 @@ func TestListedNodeCertificateNeedsNoListedIssuer(t *testing.T) {
 func TestChannelCheckRefusesCertificatesThatFailHandshake(t *testing.T) {
 	writeCertificate := func(lifetime time.Duration, usages ...x509.ExtKeyUsage) string {
 		authority, _, keyPEM := createAuthority(t, nil)
-		template := &x509.Certificate{NotAfter: time.Now().Add(lifetime), ExtKeyUsage: usages}
+		template := &x509.Certificate{NotAfter: time.Now().Add(lifetime), ExtKeyUsage: usages, DNSNames: []string{"signer.example"}}
 		encoded, err := x509.CreateCertificate(rand.Reader, template, template, authority.Leaf.PublicKey, authority.PrivateKey)
 		require.NoError(t, err)
 		path := filepath.Join(t.TempDir(), "pair.pem")
@@ -135,5 +135,9 @@ func TestChannelCheckRefusesCertificatesThatFailHandshake(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, test.expectedError, "index=%d", index)
 		}
+	}
+	for host, isValid := range map[string]bool{"signer.example": true, "other.example": false} {
+		_, err := Channel{CertificateFile: client, KeyFile: client, TrustedFile: server, peerHost: host}.CheckCertificates()
+		require.Equal(t, isValid, err == nil, "host=%s: %v", host, err)
 	}
 }
