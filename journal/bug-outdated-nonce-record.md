@@ -19,4 +19,4 @@ A witness's round must come from its fencing reply, because another machine can 
 
 **Two simulated figures depended on their seed.** The larger requests change the timing of every run's start. With seed 1, lying collectors then caused direct votes in one slot,
 and a packet cap at half the need left 69% instead of 70%. Before the change, 1 of 12 seeds had such direct votes and the shares were 85 to 102%; after it, 1 of 12 and 69 to 105%.
-Both cases now take the median of three seeds, with the same limits. The one seed of a known late resumption no longer reproduces it.
+Both are now known issues with a test. The direct votes follow a liar's certificate that reaches the only honest collector of a group before its sum is complete; the lower share is not traced. The one seed of a known late resumption no longer reproduces it.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus/delivery"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -68,31 +68,36 @@ func countDirectVotes(s *Simulation) *int {
 	return count
 }
 
-// measureMedian returns the result of seed 1, or the median of seeds 1 to 3 if the figure varies between seeds.
-func measureMedian[T cmp.Ordered](isVariable bool, measure func(seed uint64) T) T {
-	if !isVariable {
-		return measure(1)
-	}
-	return slices.Sorted(slices.Values([]T{measure(1), measure(2), measure(3)}))[1]
+// countFallbackVotes requires that one honest collector in each group costs no slot, and returns the votes that bypassed the collectors.
+// Every quorum needs all honest members.
+func countFallbackVotes(t *testing.T, seed uint64, names string) int {
+	s := startWithLyingCollectors(t, newGroupedScenario(seed), 1)
+	directVoteCount, skipCount := countDirectVotes(s), s.counts["skip quorum"]
+	setBehaviours(t, s, strings.Split(names, ",")...)
+	require.Zero(t, measureService(t, s, 8).missCount)
+	require.Equal(t, skipCount, s.counts["skip quorum"])
+	require.Equal(t, strings.Contains(names, "forged") || strings.Contains(names, "shares"), s.counts["expulsion"] > 0)
+	return *directVoteCount
 }
 
-// Every quorum needs all honest members.
 func TestOneHonestCollectorServesItsGroup(t *testing.T) {
-	for _, names := range []string{"silence", "forged_forwarding,withheld_votes", "altered_forwarding,withheld_votes", "selective_collector,alternating_votes", "invalid_shares", "cancelling_shares"} {
+	for _, names := range []string{"silence", "forged_forwarding,withheld_votes", "altered_forwarding,withheld_votes", "invalid_shares", "cancelling_shares"} {
 		t.Run(names, func(t *testing.T) {
 			t.Parallel()
-			// A selective collector can give its certificate to the honest one before that has completed its sum. About one run in twelve then falls back on direct votes.
-			require.Zero(t, measureMedian(strings.Contains(names, "selective"), func(seed uint64) int {
-				s := startWithLyingCollectors(t, newGroupedScenario(seed), 1)
-				directVoteCount, skipCount := countDirectVotes(s), s.counts["skip quorum"]
-				setBehaviours(t, s, strings.Split(names, ",")...)
-				require.Zero(t, measureService(t, s, 8).missCount)
-				require.Equal(t, skipCount, s.counts["skip quorum"])
-				require.Equal(t, strings.Contains(names, "forged") || strings.Contains(names, "shares"), s.counts["expulsion"] > 0)
-				return *directVoteCount
-			}))
+			require.Zero(t, countFallbackVotes(t, 1, names))
 		})
 	}
+}
+
+// About one run in twelve has such a slot.
+func TestKnownIssueSelectiveCollectorsCauseDirectVotes(t *testing.T) {
+	t.Parallel()
+	const maxSeed = 60
+	isReproduced := false
+	for seed := uint64(1); seed <= maxSeed && !isReproduced; seed++ {
+		isReproduced = countFallbackVotes(t, seed, "selective_collector,alternating_votes") > 0
+	}
+	knownissue.RequireReproduced(t, isReproduced)
 }
 
 func TestCoordinatorServesEveryoneIfAllCollectorsLie(t *testing.T) {

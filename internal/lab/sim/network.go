@@ -124,7 +124,9 @@ func (p *process) refreshLink(other *member) {
 	}
 	if isChanged {
 		p.simulation.recordPathDisturbance(p.id, other.id, 0)
-		p.linkStates[other.id] = state
+		if p.linkStates[other.id] = state; count == 0 && p.confirmedAt > 0 && !p.simulation.isHealed && len(p.simulation.scenario.Faults) > 0 {
+			p.recordCutOff()
+		}
 		p.postEvent(func(now consensus.Instant) {
 			if count == 0 {
 				p.observeRoundTrip(other.id, 0)

@@ -403,7 +403,9 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	if p.pausedUntil > o.simulation.disturbedUntil || !p.canVote() && p.isInOffice() {
 		o.simulation.recordDisturbance(0)
 	}
-	o.checkConfirmation(p)
+	if o.checkConfirmation(p); p.status.State == consensus.StateVoting && p.engine.GetLogState() == restart.LogConfirmed {
+		p.confirmedAt = o.simulation.now
+	}
 	if p.isLogIncomplete {
 		o.trackRecovery(p)
 	}

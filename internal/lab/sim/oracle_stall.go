@@ -44,6 +44,11 @@ func (s *Simulation) listConnectedVoters(candidates []*member) (largest []*membe
 func (s *Simulation) monitorStalls(monitor stallMonitor) {
 	interval := s.getPeriod()
 	s.scheduleBeforeHeal(interval, func() {
+		for _, m := range s.members {
+			for _, p := range m.processes {
+				p.recordCutOff()
+			}
+		}
 		monitor.quorum = s.listConnectedVoters(monitor.quorum)
 		if len(monitor.quorum) >= s.oracle.quorumSize {
 			s.counts["slot with an honest quorum"]++

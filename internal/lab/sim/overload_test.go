@@ -94,6 +94,8 @@ func (c overloadCase) measureOverload(t *testing.T, seed uint64, memberCount, sl
 // The limits of every overloadCase.
 const minGoodputShare, maxFrameRatio = 0.7, 1.3
 
+var halfPacketCap = overloadCase{isPacketCap: true, capacityPercent: 50}
+
 func listOverloadCases() (cases []overloadCase) {
 	for _, c := range []overloadCase{{isOneSite: true}, {isOneSite: true, hasSilentThird: true}, {}, {hasSilentThird: true}, {isPacketCap: true}, {isPacketCap: true, hasSilentThird: true}} {
 		for _, c.capacityPercent = range []int{90, 70, 50, 30} {
@@ -113,15 +115,12 @@ func (c overloadCase) missesFrameLimit() bool {
 	return c.isOneSite && (c.capacityPercent == 90 || c.capacityPercent == 70 && !c.hasSilentThird) || c == overloadCase{isPacketCap: true, capacityPercent: 90}
 }
 
-// requireGoodput also requires the recovery of each run, and passes it to checkResult.
+// requireGoodput also requires the recovery, and passes the run to checkResult.
 func (c overloadCase) requireGoodput(t *testing.T, checkResult func(overloadResult)) {
-	// With a packet cap, the share varies by a third between seeds.
-	require.GreaterOrEqual(t, measureMedian(c.isPacketCap && (c.capacityPercent == 50 || c.capacityPercent == 90), func(seed uint64) float64 {
-		result := c.measureOverload(t, seed, 40, 60)
-		require.True(t, result.hasRecovered, "seed=%d: %s", seed, result.recovered)
-		checkResult(result)
-		return result.goodputShare
-	}), minGoodputShare)
+	result := c.measureOverload(t, 1, 40, 60)
+	require.True(t, result.hasRecovered, "%s", result.recovered)
+	checkResult(result)
+	require.GreaterOrEqual(t, result.goodputShare, minGoodputShare)
 }
 
 // runOverloadCases runs the selected cases in parallel, and returns once all have ended.
@@ -137,9 +136,26 @@ func runOverloadCases(t *testing.T, isSelected func(overloadCase) bool, test fun
 
 func TestOverloadCostsOnlyItsShare(t *testing.T) {
 	t.Parallel()
-	runOverloadCases(t, func(c overloadCase) bool { return !c.missesGoodputLimit() && !c.missesFrameLimit() }, func(t *testing.T, c overloadCase) {
+	runOverloadCases(t, func(c overloadCase) bool {
+		return !c.missesGoodputLimit() && !c.missesFrameLimit() && c != halfPacketCap
+	}, func(t *testing.T, c overloadCase) {
 		c.requireGoodput(t, func(result overloadResult) { require.LessOrEqual(t, result.frameRatio, maxFrameRatio) })
 	})
+}
+
+// One of 35 seeds missed the limit.
+func TestKnownIssueHalfPacketCapCanCostMoreThanItsShare(t *testing.T) {
+	t.Parallel()
+	const maxSeed = 100
+	isReproduced := false
+	for seed := uint64(1); seed <= maxSeed && !isReproduced; seed++ {
+		result := halfPacketCap.measureOverload(t, seed, 40, 60)
+		require.True(t, result.hasRecovered, "seed=%d: %s", seed, result.recovered)
+		require.LessOrEqual(t, result.frameRatio, maxFrameRatio)
+		require.Greater(t, result.goodputShare, minGoodputShare-0.1, "seed=%d", seed)
+		isReproduced = result.goodputShare < minGoodputShare
+	}
+	knownissue.RequireReproduced(t, isReproduced)
 }
 
 // Each case misses the limit with some seeds, and keeps the others.

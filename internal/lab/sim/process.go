@@ -61,8 +61,10 @@ type process struct {
 	// wake is handleWake, allocated once.
 	wake            func()
 	isWakeScheduled bool
-	pausedAt        time.Duration
-	pausedUntil     time.Duration
+	// confirmedAt is when the process last voted with a confirmed log, and cutOffAt when it last reached too few members.
+	confirmedAt, cutOffAt time.Duration
+	pausedAt              time.Duration
+	pausedUntil           time.Duration
 	// deadline is the engine's, and timerAt that of the earliest scheduled timer, or 0.
 	deadline, timerAt time.Duration
 	// The voting loop, the verification workers and the uplink are occupied until these times.

@@ -8,6 +8,8 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/wire"
 )
 
 const (
@@ -133,7 +135,24 @@ func (p *process) needsOperator() bool {
 	abstention := protocol.Statement{Type: protocol.TypeAbstain, MemberSetHash: p.getTrustStore().GetVerifier(p.status.SetNumber).MemberSetHash, Round: p.status.Round}
 	lacksReplies := p.replies.countReplies(p.replies.latest, p.status.Round) < o.quorumSize
 	lacksAbstentions := o.voters[abstention].Contains(int(p.id)) && o.voters[abstention].CountMembers() <= o.quorumSize
-	return (p.isUnconfirmed || !p.isNonceRecorded()) && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && (lacksReplies || lacksAbstentions)
+	return p.hasCauseForRecovery() && (p.isUnconfirmed || !p.isNonceRecorded()) && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && (lacksReplies || lacksAbstentions)
+}
+
+// hasCauseForRecovery reports whether p has started, been paused, seen a clock step or been cut off since shortly before it last voted with a confirmed log.
+func (p *process) hasCauseForRecovery() bool {
+	return p.confirmedAt <= max(p.startedAt, p.pausedUntil, p.clockHistory[len(p.clockHistory)-1].since, p.cutOffAt)+restart.SilenceLimit
+}
+
+// recordCutOff notes whether fewer than n-q honest members can answer the queries of p.
+func (p *process) recordCutOff() {
+	s, reply := p.simulation, &wire.Message{Body: new(wire.RecoveryReply)}
+	reachable := s.listMembers(func(peer *member) bool {
+		return peer != p.member && peer.isHonest() && peer.isInOffice() && len(peer.processes) > 0 && peer.processes[0].pausedUntil <= s.now && p.linkStates[peer.id].processCount > 0 &&
+			!slices.ContainsFunc(s.network.filters, func(active *filter) bool { return active.isDropped(peer.id, p.id, reply) })
+	})
+	if len(reachable) < s.scenario.MemberCount-s.oracle.quorumSize {
+		p.cutOffAt = s.now
+	}
 }
 
 func (m *member) isVotingAt(batch uint64) bool {
