@@ -21,7 +21,7 @@ const (
 	// stuckSealCount is the number of seals, while its stream stands still, after which a superseded gateway no longer holds back its successor.
 	stuckSealCount = 32
 	// renewalBatchCount is the number of batches in which an earlier gateway can renew an expired record, once the node signs.
-	renewalBatchCount = 8
+	renewalBatchCount = 16
 )
 
 // recordState belongs to renewRecords.
@@ -32,9 +32,9 @@ type recordState struct {
 	unreachedSince time.Time
 	// missedSealCount counts the headers with a seal since the stream reached appliedBatch.
 	appliedBatch, missedSealCount uint64
-	// awaited is the last record of the earlier gateway whose entries this one waits for, or nil.
-	awaited *peer.Record
-	// signatureCount is that of the node when awaited expired, and expiredBatchCount counts the batches since the next signature.
+	// awaitedAddress is that of the earlier gateway whose entries this one waits for, or "".
+	awaitedAddress string
+	// signatureCount is that of the node when that gateway's record expired. expiredBatchCount counts the batches with a refresh since the next signature.
 	signatureCount, expiredBatchCount uint64
 }
 
@@ -68,7 +68,7 @@ func (gateway *gateway) hasRotatedSince(record *peer.Record, batch *chain.Batch)
 func (gateway *gateway) renewRecords(ctx context.Context) {
 	state := &recordState{isResuming: gateway.IsSuperseded.Load()}
 	if state.isResuming {
-		gateway.Logger.Warn("this gateway was superseded before its restart, so it becomes active only once its pending entries are final, or its successor has stopped")
+		gateway.Logger.Warn("this gateway was superseded before its restart, so it takes entries only once its pending ones are final")
 	} else if gateway.identity.record.ProcessID == gateway.processID {
 		gateway.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
 	}
@@ -76,21 +76,24 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 		gateway.trackProgress(state, batch)
 		active := gateway.Peers.FindOwnRecords().Active
 		needsRenewal := active.ProcessID == gateway.processID && batch.HasMember(gateway.Member) && gateway.hasRotatedSince(&active, batch)
-		isRefreshed := (needsRenewal || state.awaited != nil) && gateway.refreshRecords(ctx)
+		isRefreshed := (needsRenewal || state.awaitedAddress != "") && gateway.refreshRecords(ctx)
 		records, batch := gateway.Peers.FindOwnRecords(), gateway.Chain.GetLatest()
-		gateway.trackEarlierGateway(state, records)
+		gateway.trackEarlierGateway(state, isRefreshed)
 		// A record before the fence may be that of a process that has stopped.
 		switch fenceBatch := gateway.FenceBatch.Load(); {
 		case gateway.IsSuperseded.Load() && !state.isResuming:
 		case records.Active.ProcessID != gateway.processID && fenceBatch > 0 && records.Active.Batch >= fenceBatch:
 			state.isResuming = false
 			gateway.enterSupersededState(ctx, &records.Active)
-		case state.isResuming && (len(gateway.Queue.GetSnapshot().Pending) == 0 || gateway.hasSuccessorStopped(ctx, state)):
+		case state.isResuming && len(gateway.Queue.GetSnapshot().Pending) == 0:
 			state.isResuming, gateway.processID = false, peer.NewProcessID(batch.Number)
+			gateway.IsSuperseded.Store(false)
+		case gateway.IsSuperseded.Load() && gateway.hasSuccessorStopped(ctx, state):
+			// It signs and leads from now on. It keeps its rank and takes no entries until it has drained, because the successor may return.
 			gateway.IsSuperseded.Store(false)
 		}
 		if role, isDue := gateway.selectRole(state, batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
-			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, batch, role))
+			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, state, batch, role))
 		}
 	}
 }
@@ -106,26 +109,28 @@ func (gateway *gateway) trackProgress(state *recordState, latest *chain.Batch) {
 	}
 }
 
-// trackEarlierGateway updates AwaitsEarlierEntries. A record also expires while the node is down, so that alone does not show that its gateway has stopped.
-func (gateway *gateway) trackEarlierGateway(state *recordState, records peer.OwnRecords) {
-	switch earlier, signatureCount := gateway.Peers.FindEarlierDrainingGateway(), gateway.Signing.CountSignatures(); {
-	case earlier != nil:
-		if state.awaited == nil || state.awaited.Address != earlier.Address {
-			gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", earlier.Address)
-		}
-		state.awaited, state.signatureCount, state.expiredBatchCount = earlier, math.MaxUint64, 0
-	case state.awaited == nil:
-	case records.FindSecondary(state.awaited.ProcessID) != nil || records.Active.Address == state.awaited.Address:
-		state.awaited = nil
-	case signatureCount <= state.signatureCount:
+// trackEarlierGateway gives up an earlier gateway that has not renewed its record, although the node signs and peers answer.
+func (gateway *gateway) trackEarlierGateway(state *recordState, isRefreshed bool) {
+	earlier, isExpired := gateway.Peers.FindEarlierDrainingGateway()
+	if earlier == nil {
+		state.awaitedAddress = ""
+		return
+	}
+	isNew := earlier.Address != state.awaitedAddress
+	if state.awaitedAddress = earlier.Address; isNew {
+		gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", earlier.Address)
+	}
+	if isNew || !isExpired {
+		state.signatureCount, state.expiredBatchCount = math.MaxUint64, 0
+	}
+	if signatureCount := gateway.Signing.CountSignatures(); isExpired && signatureCount <= state.signatureCount {
 		state.signatureCount = signatureCount
-	default:
-		if state.expiredBatchCount++; state.expiredBatchCount == renewalBatchCount {
-			gateway.Logger.Warn("an earlier gateway has stopped reporting, so new entries can overtake its pending ones", "earlier_peer_address", state.awaited.Address)
-			state.awaited = nil
+	} else if isExpired && isRefreshed {
+		if state.expiredBatchCount++; state.expiredBatchCount >= renewalBatchCount {
+			gateway.Logger.Warn("an earlier gateway has stopped reporting, so new entries can overtake its pending ones", "earlier_peer_address", earlier.Address)
+			gateway.Peers.AbandonRecord(earlier)
 		}
 	}
-	gateway.AwaitsEarlierEntries.Store(state.awaited != nil)
 }
 
 // computeSilenceTimeout returns the time after which another gateway of the member counts as stopped.
@@ -165,7 +170,7 @@ func (gateway *gateway) enterSupersededState(ctx context.Context, active *peer.R
 // selectRole returns the role of this process, and whether it needs a new record. isRefreshed states that peers have just confirmed records.
 func (gateway *gateway) selectRole(state *recordState, batch *chain.Batch, records peer.OwnRecords, isRefreshed bool) (role peer.Role, isDue bool) {
 	switch role = peer.RoleDrained; {
-	case gateway.IsSuperseded.Load():
+	case gateway.IsSuperseded.Load() || state.isResuming && records.Active.ProcessID == gateway.processID && (!isRefreshed || !gateway.hasRotatedSince(&records.Active, batch)):
 		if len(gateway.Queue.GetSnapshot().Pending) > 0 && state.missedSealCount < stuckSealCount {
 			role = peer.RoleDraining
 		}
@@ -181,14 +186,14 @@ func (gateway *gateway) selectRole(state *recordState, batch *chain.Batch, recor
 	return role, secondary == nil || secondary.Role != role || secondary.Batch+peer.SecondaryBatchCount/2 <= batch.Number || gateway.hasRotatedSince(secondary, batch)
 }
 
-func (gateway *gateway) publishRecord(ctx context.Context, batch *chain.Batch, role peer.Role) error {
+func (gateway *gateway) publishRecord(ctx context.Context, state *recordState, batch *chain.Batch, role peer.Role) error {
 	renewed, err := gateway.signIdentity(ctx, batch, role)
 	if err != nil {
 		return err
-	} else if role == peer.RoleActive || gateway.IsSuperseded.Load() {
+	} else if keepsRank := gateway.IsSuperseded.Load() || state.isResuming; keepsRank == (role != peer.RoleActive) {
 		gateway.ReportFailure(core.OperationDisk, gateway.storeIdentity(renewed))
 	}
-	if role == peer.RoleActive && gateway.identity.record.ProcessID != gateway.processID {
+	if role == peer.RoleActive && !state.isResuming && gateway.identity.record.ProcessID != gateway.processID {
 		defer gateway.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
 	}
 	gateway.identity = renewed

@@ -1,8 +1,10 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -192,25 +194,71 @@ func TestRestartedGatewayTakesOverFromStoppedSuccessorThatSealsNeed(t *testing.T
 	})
 }
 
+// startDrain starts second while first has a backlog, and posts one entry there. It returns the keys in their order.
+func (c *cluster) startDrain(first, second *firm) []string {
+	c.startAndWait(c.firms...)
+	keys := slices.Concat(first.postBacklog("a"), first.postBacklog("b"), first.postBacklog("c"))
+	c.startAndWait(second)
+	_, problem := second.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
+	require.Empty(c, problem)
+	return append(keys, "later")
+}
+
+func (c *cluster) checkDrain(first, second *firm, expected []string) {
+	c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
+	require.Equal(c, expected, c.firms[0].listFinalKeys(first.member))
+}
+
+func TestTakeoverFromUnreachableSuccessorKeepsOrder(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		first.stopGateway()
+		first.config.Testing.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == second.config.PeerAddress {
+				return nil, syscall.ECONNREFUSED
+			}
+			return c.network.dialAddress(ctx, network, address)
+		}
+		first.startGateway()
+		c.waitUntil("the first gateway has taken over", func() bool { return second.getStatus().State == document.GatewaySuperseded })
+		require.NotZero(c, first.getStatus().PendingCount)
+		c.checkDrain(first, second, expected)
+		c.waitUntil("the first gateway is ready", first.isReady)
+	})
+}
+
+func TestOutageOfBothGatewaysDuringDrainKeepsOrder(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		first.stopGateway()
+		second.stopGateway()
+		time.Sleep((peer.SecondaryBatchCount + 4) * period)
+		second.startGateway()
+		time.Sleep(8 * period)
+		first.startGateway()
+		time.Sleep(period)
+		c.checkDrain(first, second, expected)
+	})
+}
+
 func TestRotationDuringDrainKeepsOrder(t *testing.T) {
 	const handoverBatch = 20
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
 	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}, editParameters: editParameters}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
-		c.startAndWait(c.firms...)
-		expected := slices.Concat(first.postBacklog("a"), first.postBacklog("b"), first.postBacklog("c"))
-		c.startAndWait(second)
-		_, problem := second.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
-		require.Empty(c, problem)
+		expected := c.startDrain(first, second)
 		// The first gateway renews its record after the second.
 		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch-1))
 		first.nodeDelay.Store(int64(3 * period))
 		time.Sleep(4 * period)
 		first.nodeDelay.Store(0)
 		require.NotZero(c, first.getStatus().PendingCount)
-		c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
-		require.Equal(c, append(expected, "later"), second.listFinalKeys(first.member))
+		c.checkDrain(first, second, expected)
 	})
 }
 

@@ -70,8 +70,6 @@ type Services struct {
 	IsSuperseded atomic.Bool
 	// AwaitsPredecessor is set while another gateway of Member may still take entries, unless that has superseded this process.
 	AwaitsPredecessor atomic.Bool
-	// AwaitsEarlierEntries is set while an earlier gateway of Member has pending entries, also until that can renew an expired record.
-	AwaitsEarlierEntries atomic.Bool
 	// RetainingHandoverBatch is the latest scheduled handover that is known to keep Member.
 	RetainingHandoverBatch atomic.Uint64
 	// LastRunBatch is the last batch that can deliver entries of Member, or nil unless that is leaving.

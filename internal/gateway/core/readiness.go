@@ -78,10 +78,8 @@ func (services *Services) CheckProgress() error {
 		return signingErr
 	case !services.HasPassedFence():
 		return fmt.Errorf("gateway has applied_batch=%d, expected a batch from after its start", appliedBatch)
-	case services.IsSuperseded.Load():
-		return errors.New("the gateway was superseded before its restart, and first delivers its pending entries")
 	case services.AwaitsPredecessor.Load():
-		return errors.New("an earlier gateway of this member may still take entries")
+		return errors.New("an earlier gateway of this member may still take entries, or this one was superseded and first delivers its pending ones")
 	case appliedBatch+MaxLagBatchCount < latest.Number:
 		return fmt.Errorf("gateway has applied_batch=%d, expected at most %d before the node's batch=%d", appliedBatch, MaxLagBatchCount, latest.Number)
 	}

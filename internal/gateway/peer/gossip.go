@@ -134,6 +134,11 @@ func (network *Network) handleRecords(_ context.Context, request *Request) ([]by
 	if request.BodySize <= len(codec.Encode(&recordList{})) || !link.gossipRate.Allow() || link.isReceivingRecords.Swap(true) {
 		held := network.directory.findRecords(request.Sender)
 		records := recordList(network.directory.listValidRecords(held))
+		for _, secondary := range held.secondaries {
+			if secondary.Role == RoleDraining && network.directory.hasExpired(secondary) && !network.directory.hasRetiredKey(secondary) {
+				records = append(records, secondary.Record) // A restarted successor must wait for its renewal.
+			}
+		}
 		if predecessor := network.directory.findPredecessor(held); predecessor != nil {
 			records = append(records, *predecessor)
 		}

@@ -60,18 +60,29 @@ func (network *Network) FindOwnRecords() OwnRecords {
 	return records
 }
 
-// FindEarlierDrainingGateway returns the record of a superseded gateway of this member that has pending entries and started before this one, or nil.
-func (network *Network) FindEarlierDrainingGateway() *Record {
-	own, records := network.credential.Load().record, network.FindOwnRecords()
-	for _, secondary := range records.Secondaries {
-		// A process has stopped if another one listens at its address.
-		isRunning := secondary.Address != records.Active.Address && secondary.Address != own.Address
-		if secondary.Role == RoleDraining && isRunning && (own.Role == RoleActive || secondary.ProcessID < own.ProcessID) {
-			return &secondary
+// FindEarlierDrainingGateway returns the last record of another gateway of this member whose pending entries precede this one's, or nil.
+// A record also expires while the node or the peers are down, so it counts until it is passed to AbandonRecord.
+func (network *Network) FindEarlierDrainingGateway() (earlier *Record, isExpired bool) {
+	own, records, held := network.credential.Load().record, network.FindOwnRecords(), network.directory.findRecords(network.options.Member)
+	ownSecondary := records.FindSecondary(own.ProcessID)
+	isLatest := own.Role == RoleActive && (ownSecondary == nil || ownSecondary.Role != RoleDraining)
+	for _, secondary := range slices.Backward(held.secondaries) {
+		// A process has stopped if a later one listens at its address. One that has taken over from its successor keeps its start batch while it drains.
+		hasStopped := secondary.Address == own.Address || secondary.Address == records.Active.Address && secondary.GetStartBatch() != records.Active.GetStartBatch() ||
+			slices.ContainsFunc(held.secondaries, func(later *verifiedRecord) bool {
+				return later.Address == secondary.Address && later.Batch > secondary.Batch
+			})
+		isExpired := network.directory.hasExpired(secondary)
+		if secondary.Role == RoleDraining && !hasStopped && (isLatest || secondary.ProcessID < own.ProcessID) && !network.directory.hasRetiredKey(secondary) &&
+			(!isExpired || secondary.Batch > network.abandonedBatch.Load()) {
+			return &secondary.Record, isExpired
 		}
 	}
-	return nil
+	return nil, false
 }
+
+// AbandonRecord makes FindEarlierDrainingGateway ignore the expired records up to that one.
+func (network *Network) AbandonRecord(record *Record) { network.abandonedBatch.Store(record.Batch) }
 
 // RefreshOwnRecords asks the connected peers for the records of this member, and reports whether more than f of them have answered before ctx ends.
 func (network *Network) RefreshOwnRecords(ctx context.Context) bool {

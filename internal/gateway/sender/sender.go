@@ -50,8 +50,8 @@ func (sender *sender) canLearnOutcome(batch *chain.Batch) bool {
 // hasTurn reports whether no earlier gateway of the member has pending entries, which precede this one's.
 // The node signs one run for each batch, so a gateway without peers leaves that to another.
 func (sender *sender) hasTurn(batch *chain.Batch) bool {
-	return !sender.AwaitsEarlierEntries.Load() && sender.Peers.FindEarlierDrainingGateway() == nil &&
-		(batch.Header.Leader == sender.Member || sender.Peers.CountPeers() > 0)
+	earlier, _ := sender.Peers.FindEarlierDrainingGateway()
+	return earlier == nil && (batch.Header.Leader == sender.Member || sender.Peers.CountPeers() > 0)
 }
 
 // waitForFinalBatches lets the run for batch repeat the entries that a leader has just omitted.
