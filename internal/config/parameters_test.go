@@ -53,3 +53,8 @@ func TestSealLagOfOneLimitsRoundTripAndLead(t *testing.T) {
 		require.NoError(t, err, "the defaults must work at period=%s", period)
 	}
 }
+
+func TestSealLagOfOneKeepsAStatedRoundTrip(t *testing.T) {
+	stored := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 1}.UpgradeFormat(260)
+	require.Equal(t, 260*time.Millisecond, ComputeSupportedRoundTrip(stored))
+}

@@ -29,8 +29,13 @@ func (options ParameterOptions) upgradeFormat(parameters protocol.Parameters) (p
 }
 
 // ComputeSupportedRoundTrip returns the round trip that parameters state or imply, limited to what their period allows.
+// The seal lag limits only an implied one, so that a change of other parameters keeps a stated one.
 func ComputeSupportedRoundTrip(parameters protocol.Parameters) time.Duration {
-	return min(parameters.GetMaxRoundTrip(), ComputeMaxRoundTrip(parameters), max(0, computeSealedRoundTrip(parameters)))
+	roundTrip := min(parameters.GetMaxRoundTrip(), ComputeMaxRoundTrip(parameters))
+	if parameters.Format == protocol.FormatV1 {
+		return min(roundTrip, computeSealedRoundTrip(parameters))
+	}
+	return roundTrip
 }
 
 // CheckSealWindow returns nil unless parameters turn gateways on and leave a leader too little time to seal.

@@ -60,8 +60,9 @@ type disk struct {
 	// file is nil before the first commit.
 	file    *file
 	watched *statefile.File
-	// repairAttemptCount requires writeMutex.
-	repairAttemptCount int
+	// repairAttemptCount counts all repairs, readAttemptCount those that could not read some pages, and outageAttemptCount
+	// those that could read none. They require writeMutex.
+	repairAttemptCount, readAttemptCount, outageAttemptCount int
 }
 
 func openDisk(options Options) (*disk, error) {

@@ -21,8 +21,8 @@ import (
 // repairSuffix names the file that receives the intact records of a damaged table. While it exists, the table counts as damaged.
 const repairSuffix = ".repair"
 
-// Read errors may pass. A repair gives up on the unreadable pages only after maxReadAttemptCount calls, or after
-// maxOutageAttemptCount if no page is readable.
+// Read errors may pass. A repair gives up on the unreadable pages only after maxReadAttemptCount calls that could read others, or after
+// maxOutageAttemptCount in which none was readable.
 const maxReadAttemptCount, maxOutageAttemptCount = 15, 300
 
 // Schema tells a repair which records cannot be derived from others.
@@ -86,11 +86,11 @@ func (d *disk) copyIntactRecords(ctx context.Context, source *os.File, destinati
 	loader := &pageLoader{descriptor: source, tree: tree{pageCount: uint64(status.Size() / pageSize)}}
 	var batch []record
 	var readErr error
-	attemptCount := maxOutageAttemptCount
+	attemptCount, maxAttemptCount := &d.outageAttemptCount, maxOutageAttemptCount
 	for id := uint64(metaPageCount); id < loader.pageCount; id++ {
 		content, err := loader.readPages(id, 1)
 		if err = cmp.Or(err, d.callFaultHook(diskfault.OperationRead)); err == nil {
-			attemptCount = maxReadAttemptCount
+			attemptCount, maxAttemptCount = &d.readAttemptCount, maxReadAttemptCount
 		}
 		// The overflow of a page holds values, which a peer can make look like a leaf.
 		if readErr = cmp.Or(readErr, err); err == nil && content.readUint64(0) == id {
@@ -111,11 +111,14 @@ func (d *disk) copyIntactRecords(ctx context.Context, source *os.File, destinati
 			_ = unix.Fallocate(int(source.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(id+1)*pageSize) // Without it, the copy needs more room.
 		}
 	}
-	if readErr == nil || d.repairAttemptCount >= attemptCount {
+	if readErr == nil {
+		return nil
+	}
+	if *attemptCount++; *attemptCount >= maxAttemptCount {
 		return nil
 	}
 	// The error omits ErrDamaged, which would discard the copy.
-	return fmt.Errorf("repair %s, attempt %d of %d: %s", d.options.Path, d.repairAttemptCount, attemptCount, readErr.Error())
+	return fmt.Errorf("repair %s, attempt %d of %d: %s", d.options.Path, *attemptCount, maxAttemptCount, readErr.Error())
 }
 
 // appendIntactRecords reads content as a leaf, whose flags, count and any elements may be damaged.

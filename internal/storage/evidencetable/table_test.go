@@ -355,6 +355,9 @@ func TestRepairOutlastsReadErrorsAndGivesUpOnlyOnALastingOne(t *testing.T) {
 	for range 2 * maxReadAttemptCount {
 		require.Error(t, f.RepairFile(t.Context(), testSchema))
 	}
+	outageReadCount := 0
+	isUnreadable = func() bool { outageReadCount++; return outageReadCount == 1 }
+	require.Error(t, f.RepairFile(t.Context(), testSchema), "the outage ends within this attempt")
 	isUnreadable = func() bool { return false }
 	f.repairTable()
 	require.Equal(t, recordCount, f.countRecords())
