@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
+	"time"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
@@ -31,6 +33,8 @@ const (
 	preallocationSize = 32 << 10
 	// maxSegmentCount bounds the log while the table cannot commit.
 	maxSegmentCount = 32
+	// readRetryTimeout limits the retries of all segments' reads together, because the reader compares no statement meanwhile.
+	readRetryTimeout, readRetryInterval = 10 * time.Second, 500 * time.Millisecond
 )
 
 // ErrLogFull reports a [ReceivedLog] that takes no entries before some are released.
@@ -132,11 +136,25 @@ func OpenReceivedLog(dataDirectory string, monitor *statefile.Monitor, faultHook
 }
 
 // ReadReceived passes the entries of the log in dataDirectory to visit, oldest first. It may run beside the log's writer.
-// It omits the damaged entries, and the rest of a segment after a failed read.
+// It omits the damaged entries, and the rest of a segment whose read still fails after readRetryTimeout.
 func ReadReceived(dataDirectory string, visit func(Received)) error {
+	return replaySegments(dataDirectory, readSegment[Received], visit)
+}
+
+func replaySegments(dataDirectory string, readEntries func(path string) ([]Received, error), visit func(Received)) error {
 	paths, _, err := listSegments(filepath.Join(dataDirectory, DirectoryName), receivedPrefix)
+	remainingTime := readRetryTimeout
 	for _, path := range paths {
-		entries, readErr := readSegment[Received](path)
+		entries, readErr := readEntries(path)
+		for errors.Is(readErr, syscall.EIO) && remainingTime > 0 {
+			begunAt := time.Now()
+			time.Sleep(readRetryInterval)
+			var reread []Received
+			if reread, readErr = readEntries(path); len(reread) > len(entries) {
+				entries = reread
+			}
+			remainingTime -= time.Since(begunAt)
+		}
 		for _, entry := range entries {
 			visit(entry)
 		}

@@ -5,11 +5,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
@@ -127,4 +131,32 @@ func TestTornMessageYieldsNoEntryThatItsSenderEmbedded(t *testing.T) {
 	earlier := slices.Concat(appendEntry(nil, &entries[0]), appendEntry(nil, &entries[0]))
 	require.NoError(t, os.WriteFile(filepath.Join(log.directory, receivedPrefix+"0000000007"), earlier[:len(earlier)-1], 0o600))
 	require.Len(t, readReceived(t, directory), 1, "an earlier release's segment has no key")
+}
+
+// isReplayedAfterOutage reports whether a replay yields the entry of a segment whose reads fail for outageDuration.
+func isReplayedAfterOutage(t *testing.T, outageDuration time.Duration) (isReplayed bool) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, DirectoryName), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, DirectoryName, receivedPrefix+"0000000001"), nil, 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		begunAt := time.Now()
+		err := replaySegments(directory, func(string) ([]Received, error) {
+			if time.Since(begunAt) < outageDuration {
+				return nil, syscall.EIO
+			}
+			return buildReceived(1), nil
+		}, func(Received) { isReplayed = true })
+		require.Equal(t, isReplayed, err == nil)
+		require.LessOrEqual(t, time.Since(begunAt), readRetryTimeout)
+	})
+	return isReplayed
+}
+
+func TestReplayOutlastsBriefReadErrors(t *testing.T) {
+	require.True(t, isReplayedAfterOutage(t, readRetryTimeout))
+}
+
+// Expected failure: the next commit of the table deletes a segment that the replay could not read.
+func TestKnownIssueLongReadErrorsLoseReceivedLog(t *testing.T) {
+	knownissue.RequireReproduced(t, !isReplayedAfterOutage(t, 2*readRetryTimeout))
 }
