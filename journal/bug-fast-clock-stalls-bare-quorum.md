@@ -6,7 +6,7 @@
 
 **Cause.** A coordinator dated its header for its own clock, so only the fast member proposed a time that it accepted itself. The others waited for that time in one attempt of eight.
 
-**Fix.** From the fifth attempt, the coordinator dates the header for the fastest selected clock, which it estimates from the anchor's time and arrival. The allowance still limits that time.
+**Fix.** From the fifth attempt, the coordinator dates the header for the fastest selected clock, which it estimates from the anchor's time and arrival, and at most the quorum's round trip, because a faulty member can inflate its own. The allowance still limits that time.
 Earlier attempts are unchanged, so a liar's anchor delays no healthy batch.
 
 **Not built.** Extending each deadline by the wait for the proposed time would let a lying coordinator hold a round for the whole allowance. A batch therefore still waits for an attempt with the long timeout.

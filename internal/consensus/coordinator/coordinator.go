@@ -120,7 +120,9 @@ func (c *Coordinator) estimateLatestClock(submissions []*submission, selected []
 	latestTime := slices.MaxFunc(selected, func(a, b protocol.Anchor) int { return cmp.Compare(a.TimeUnixMillis, b.TimeUnixMillis) }).TimeUnixMillis
 	for _, held := range submissions {
 		if getAnchorTime(held) <= latestTime {
-			unixMillis = max(unixMillis, getClockOffset(held)+m.Now.Monotonic.Milliseconds())
+			// A faulty member can inflate its own round trip, but not the quorum's.
+			age := m.Now.Monotonic - held.receivedAt + min(held.peer.RoundTrip, m.GetQuorumRoundTrip())/2
+			unixMillis = max(unixMillis, getAnchorTime(held)+age.Milliseconds())
 		}
 	}
 	return unixMillis

@@ -84,6 +84,18 @@ func TestQuorumThatSpansAWideBoundCertifiesBatches(t *testing.T) {
 	require.Less(t, measureLongestGap(t, s, 5*time.Minute), 2*time.Minute)
 }
 
+// Expected failure: version 2 reaches the allowance that the slow clock needs only after several attempts at each batch.
+func TestKnownIssueSlowClockWithinWideBoundSlowsBareQuorum(t *testing.T) {
+	t.Parallel()
+	measureGap := func(format protocol.Format) time.Duration {
+		s := startCluster(t, newWideBoundScenario(format))
+		s.members[1].setClockOffset(-3 * time.Second)
+		s.members[0].killProcesses(false)
+		return measureLongestGap(t, s, 2*time.Minute)
+	}
+	knownissue.RequireReproduced(t, measureGap(protocol.FormatV2) > measureGap(protocol.FormatV1)*3/2)
+}
+
 func TestStaleHeadersOfLiarsHideNoClockDisagreement(t *testing.T) {
 	t.Parallel()
 	scenario := newLyingScenario(1, 31)
