@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
@@ -232,6 +233,18 @@ func TestRemoteSignerBlocksAnotherNonceAfterItsNodeHasEnded(t *testing.T) {
 		require.Empty(t, peer.advanceClock(closedAt+SilenceLimit-time.Second-peer.now))
 		require.Len(t, peer.advanceClock(time.Second), countFlag(isHeld))
 	}
+}
+
+// A peer matches the first machine, and then loses its link by a reset. It is the second machine's witness before a liar supplies the last match.
+func TestKnownIssueRevokedMatchConfirmsLog(t *testing.T) {
+	peer, fence, first := newTestPeer(), newGenesisFence(4, &fakeLog{hasMarker: true}), signer.LogNonces{Current: firstLogNonce}
+	peer.setLinks(1)
+	fence.AddReply(1, Reply{Round: 1, IsMatch: first.AcceptsRecord(peer.presentClaim(buildClaim(KindQuery, 1, firstLogNonce)).Record)})
+	peer.setLinks(2)
+	isWitness := !peer.isRefused(KindRequest, 2, secondLogNonce)
+	fence.AddReply(2, Reply{Round: 1, IsMatch: true})
+	fence.UpdateConfirmation()
+	knownissue.RequireReproduced(t, isWitness && !first.AcceptsRecord(peer.records[0]) && fence.GetLogState() == LogConfirmed)
 }
 
 func TestFailedSyncYieldsNoResponse(t *testing.T) {

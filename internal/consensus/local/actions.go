@@ -20,7 +20,7 @@ type Actions struct {
 	Horizon *signer.Position
 	// SignerHorizon, if set, goes to a remote signer before SignRequests. Unlike Horizon, it is not logged.
 	SignerHorizon *signer.Position
-	// IsGrantOutdated makes the holder of a lease request another grant, for which its signer may have to confirm its log again.
+	// IsGrantOutdated makes the holder of a lease request another grant, for which its signer has to confirm its log again.
 	IsGrantOutdated bool
 	// ProbeReply, if set, is a valid answer by another process with this member's key. It goes to the
 	// remote signer. A node without the lease learns from it that another node has taken over.

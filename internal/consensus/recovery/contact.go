@@ -37,10 +37,7 @@ func (r *Recovery) confirmContact(confirmedAt time.Duration) {
 
 // noteReply takes a reply to the current probe.
 func (r *Recovery) noteReply(sender *local.Peer) {
-	m, contact := r.member, &r.contact
-	if _, hasReplied := r.fence.FindReply(sender.ID); !hasReplied && !r.HasQuorum {
-		r.confirmContact(m.Now.Monotonic)
-	} else if contact.repliers != nil {
+	if m, contact := r.member, &r.contact; contact.repliers != nil {
 		if contact.repliers[sender] = true; len(contact.repliers) >= len(m.Members)-m.Verifier.QuorumSize {
 			r.confirmContact(contact.queriedAt)
 		}

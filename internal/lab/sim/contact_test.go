@@ -40,6 +40,21 @@ func TestDisconnectedMemberRecoversBeforeItSigns(t *testing.T) {
 	}
 }
 
+// Each peer may become another machine's witness once it is out of reach again.
+func TestMatchesOfSuccessiveContactsDoNotAddUp(t *testing.T) {
+	s := startHealthyCluster(t, 1, 7)
+	target, reachable := s.members[0], s.members[0]
+	s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+		return from == target.id && to != reachable.id || to == target.id && from != reachable.id
+	}})
+	s.runFor(4 * time.Second)
+	for _, reachable = range s.members[1:] {
+		s.refreshAllLinks(0)
+		s.runFor(restart.SilenceLimit * 3 / 4)
+		require.Equal(t, restart.LogUnconfirmed, target.processes[0].engine.GetLogState(), "member=%d", reachable.id)
+	}
+}
+
 func TestLeaderSealsOpenBatchAfterLossOfAllLinks(t *testing.T) {
 	s := startHealthyCluster(t, 1, 4)
 	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {

@@ -73,6 +73,7 @@ func (r *Remote) SupplyReceipt(receipt *protocol.Receipt) {
 
 func (r *Remote) RequestSignatures(actions *consensus.Actions) {
 	if actions.IsGrantOutdated {
+		r.session.ReportLostContact()
 		r.isGrantOutdated = true
 		defer r.renewGrant()
 	}

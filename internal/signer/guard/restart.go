@@ -26,6 +26,8 @@ type restartState struct {
 	startedAt time.Duration
 	// roundEnteredAt is startedAt, or the later time at which a node's certificates last led to a new round.
 	roundEnteredAt time.Duration
+	// isHorizonPassedOn is set from a grant with a horizon until the next round. The new holder does not know how long the silence has lasted.
+	isHorizonPassedOn bool
 	// horizon is nil until a node has found one.
 	horizon *signer.Position
 	// receiptNonce is younger than every statement of an earlier process.
@@ -61,9 +63,17 @@ func drawUint64() uint64 { return binary.BigEndian.Uint64(new(drawHash())[:]) }
 func (g *Guard) ReadClocks() {
 	g.now = g.config.ReadClocks()
 	hasStepped, wasPaused := g.clock.ReadClocks(g.now), g.pauses.RecordIteration(g.now.Monotonic)
-	if hasStepped || wasPaused {
+	if hasStepped || wasPaused || g.restart.isHorizonPassedOn && g.isSilent() {
 		g.forgetHorizon()
 	}
+}
+
+func (g *Guard) isSilent() bool { return g.now.Monotonic > g.restart.roundEnteredAt+maxGrantSilence }
+
+// HandleLostContact makes the guard confirm its log again. Its node has been cut off or paused, although some peer may have relayed rounds.
+func (g *Guard) HandleLostContact() {
+	g.ReadClocks()
+	g.forgetHorizon()
 }
 
 func (g *Guard) forgetHorizon() {
@@ -75,19 +85,19 @@ func (g *Guard) forgetHorizon() {
 func (g *Guard) noteNewRound(previous signer.Position) {
 	if g.state.GetPosition() != previous {
 		g.ReadClocks()
-		g.restart.roundEnteredAt = g.now.Monotonic
+		g.restart.roundEnteredAt, g.restart.isHorizonPassedOn = g.now.Monotonic, false
 	}
 }
 
 // BeginLease returns the grant of a new holder, or of one that has been paused or has lost contact.
 func (g *Guard) BeginLease() (Grant, error) {
-	if g.ReadClocks(); g.now.Monotonic > g.restart.roundEnteredAt+maxGrantSilence {
+	if g.ReadClocks(); g.isSilent() {
 		g.forgetHorizon()
 	}
 	if err := g.openLogOnceAdmitted(); err != nil {
 		return Grant{}, err
 	}
-	g.restart.probe.Nonce, g.restart.isNonceGranted = drawUint64(), true
+	g.restart.probe.Nonce, g.restart.isNonceGranted, g.restart.isHorizonPassedOn = drawUint64(), true, g.restart.horizon != nil
 	if g.restart.horizon == nil {
 		// The lower id has precedence, so of two voting signers the one that began its recovery later halts.
 		g.restart.probe.ProcessID = uint64(g.now.GetUnixMillis())<<randomIDBitCount | drawUint64()>>(64-randomIDBitCount)

@@ -62,6 +62,7 @@ const (
 	methodAddRoundReport
 	methodAddNamedSet
 	methodBuildSummary
+	methodReportLostContact
 	methodPublishPage
 	methodReadPage
 	methodReportReach
@@ -141,7 +142,7 @@ func transcodeOptional[T any](c *codec.Codec, field **T, transcode func(*T, *cod
 func (r *request) Transcode(c *codec.Codec) {
 	c.Uint32(&r.id)
 	switch c.Uint8((*uint8)(&r.method)); r.method {
-	case methodListKeys, methodBeginLease, methodBuildSummary, methodCheckCredentials:
+	case methodListKeys, methodBeginLease, methodBuildSummary, methodReportLostContact, methodCheckCredentials:
 	case methodHeartbeat:
 		c.Bool(&r.hasLinks)
 		r.nodeReport.Transcode(c)

@@ -169,6 +169,8 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 	case methodAddReceipt:
 		err = g.AddReceipt(call.receipt)
 		result.log = g.BuildSummary()
+	case methodReportLostContact:
+		g.HandleLostContact()
 	case methodBuildSummary:
 		result.log = g.BuildSummary()
 	case methodNoteProposal:

@@ -199,6 +199,11 @@ func (session *Session) AddReceipt(receipt *protocol.Receipt) (signer.Summary, e
 	return result.log, err
 }
 
+// ReportLostContact calls [guard.Guard.HandleLostContact] without blocking.
+func (session *Session) ReportLostContact() {
+	session.startCall(&request{method: methodReportLostContact}, ignoreResponse)
+}
+
 // BuildSummary calls [guard.Guard.BuildSummary].
 func (session *Session) BuildSummary(handle func(signer.Summary, error)) {
 	session.startCall(&request{method: methodBuildSummary}, func(result *response, err error) { handle(result.log, err) })
