@@ -116,7 +116,11 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The simulated table, and its misses](simulated-table.md)
 - [The early round on separate machines](early-round-on-machines.md)
 - [Long runs on separate machines](long-runs-on-machines.md)
+- [Where a slot's time goes](where-the-time-goes.md)
+- [What the fixes after a5c6ce3f cost](cost-of-correctness-fixes.md)
 - [Long runs on separate machines, and where their tail arises](long-runs-on-machines.md)
+- [Where a slot's time goes](where-the-time-goes.md)
+- [What the fixes after a5c6ce3f cost](cost-of-correctness-fixes.md)
 
 ## Code and tests
 

@@ -5,6 +5,10 @@ Each pair of commits alternated on an idle 32-core host, three runs each.
 **Voting**, commit 17acfa53: `laketon-lab bench --members 300 --duration 15s`, healthy and with `--dead 99`. The table is in [Performance](../docs/performance.md#one-host).
 Every range overlaps that of a5c6ce3f, so three runs show no cost. A node has about 2 MB more resident memory.
 
+At ab507afc, [delivery](where-the-time-goes.md) took 27, 30 and 27 ms at p50 and 38, 49 and 38 at p99, against 28, 27 and 27, and 45, 38 and 37.
+
+**Evidence**, commit 4a2a29d3: `evidence-storm` at 300 members proved all 99 liars in time and served 100% in each run of both commits. The host's CPU time was within the range of a5c6ce3f.
+
 **Entries**, commit 301aede5: 31 firms at 25,000 entries a second, without a void batch or a missed slot.
 
 | ms | 301aede5 | a5c6ce3f |

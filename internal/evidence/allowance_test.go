@@ -126,6 +126,12 @@ func hideAmongForgeries(t *testing.T, laterCount int) *cluster {
 	return c
 }
 
+func TestValidSumAmongManyForgedOnesOfItsRoundIsProved(t *testing.T) {
+	c := hideAmongForgeries(t, 100)
+	c.runFor(proofTimeout)
+	require.True(t, c.nodes[0].accused[0])
+}
+
 func TestValidSumAmongManyForgedOnesOfItsRoundSurvivesRestarts(t *testing.T) {
 	c := hideAmongForgeries(t, 200)
 	for range 2 {

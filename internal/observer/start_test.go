@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -53,6 +54,26 @@ func TestObserverIsCatchingUpBehindStartingObserver(t *testing.T) {
 	running.waitForStall(t, 0)
 	time.Sleep(2500 * time.Millisecond)
 	require.Contains(t, running.fetchAnswer(t, "/v1/time?nonce=00"), "has not yet learned the current batch")
+}
+
+// Expected failure: a source that is catching up has the status of one in a stalled network.
+func TestKnownIssueRestartedSourceEndsCatchUpOfObserver(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	genesis, source := apitest.BuildGenesis(network), startSource(t, network, network.BuildChain(5, nil))
+	configuration := newConfig(t, genesis, source.URL)
+	upstream := startObserver(t, configuration)
+	upstream.waitForStall(t, 5)
+	upstream.stop()
+	configuration.NodeURLs = []string{startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return true })}
+	upstream = startObserver(t, configuration)
+	running := startObserver(t, newConfig(t, genesis, upstream.url))
+	running.waitForStall(t, 5)
+	isCatchingUp := func(running *runningObserver) bool {
+		return strings.Contains(running.fetchAnswer(t, "/v1/time?nonce=00"), "has not yet learned the current batch")
+	}
+	knownissue.RequireReproduced(t, assert.Eventually(new(assert.CollectT), func() bool { return !isCatchingUp(running) }, time.Minute, 100*time.Millisecond))
+	require.True(t, isCatchingUp(upstream))
 }
 
 func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {

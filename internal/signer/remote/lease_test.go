@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -142,6 +143,20 @@ func TestLeasePassesFromHolderWhoseDiskHangsRepeatedly(t *testing.T) {
 	}
 	f.primary.setReport(f.now, NodeReport{IsStarted: true, HasDiskFault: true})
 	require.Equal(t, time.Second, f.runUntilPass(diskFaultTimeout, &f.standby, &f.primary))
+}
+
+// Expected failure: the signer cannot tell a replaced certificate from that of an absent standby.
+func TestKnownIssueReplacedCertificateBlocksLeaseAfterRecover(t *testing.T) {
+	isGranted := func(certificates ...*x509.Certificate) bool {
+		f := &leaseFixture{now: time.Unix(1, 0)}
+		f.lease = lease{contenders: []*contender{&f.primary}, changedAt: f.now, restoration: &restoration{absentNodes: slices.Clone(certificates)}}
+		f.primary.report = NodeReport{IsStarted: true, LatestBatch: 15}
+		f.restoration.addReport(certificates[0], f.primary.report)
+		return f.runUntilPass(time.Minute, &f.primary) > 0
+	}
+	renewed, replaced := &x509.Certificate{Raw: []byte("renewed")}, &x509.Certificate{Raw: []byte("replaced")}
+	require.True(t, isGranted(renewed), "control: only the current certificate is listed")
+	knownissue.RequireReproduced(t, !isGranted(renewed, replaced))
 }
 
 func TestRestoredSignerTakesLeaseFromStandbyWhileOtherNodeImports(t *testing.T) {
