@@ -37,8 +37,6 @@ type member struct {
 	isLogIncomplete bool
 	// isUnconfirmed is set from a start without a marker until the log is confirmed.
 	isUnconfirmed bool
-	// confirmedSetNumber is the latest member set in which a process of the member had a confirmed log.
-	confirmedSetNumber uint32
 	// openCount makes each log nonce of the member distinct.
 	openCount uint64
 	// isAtRisk is set once the member has met a fault that no protocol can mask.

@@ -403,10 +403,8 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	if p.pausedUntil > o.simulation.disturbedUntil || !p.canVote() && p.isInOffice() {
 		o.simulation.recordDisturbance(0)
 	}
-	if o.checkConfirmation(p); p.engine.GetLogState() == restart.LogConfirmed {
-		if p.confirmedSetNumber = p.status.SetNumber; p.status.State == consensus.StateVoting {
-			p.confirmedAt = o.simulation.now
-		}
+	if o.checkConfirmation(p); p.status.State == consensus.StateVoting && p.engine.GetLogState() == restart.LogConfirmed {
+		p.confirmedAt = o.simulation.now
 	}
 	if p.isLogIncomplete {
 		o.trackRecovery(p)

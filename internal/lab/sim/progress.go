@@ -129,14 +129,13 @@ func (s *Simulation) scheduleOperators(deadline time.Duration) {
 }
 
 // needsOperator reports whether p waits for the documented reason: since its reboot, or since a start whose nonce
-// is not recorded or that follows a replacement which it has missed, fewer than a quorum of others have replied, or have abstained with it.
+// is not recorded, fewer than a quorum of others have replied, or have abstained with it.
 func (p *process) needsOperator() bool {
 	o := p.simulation.oracle
 	abstention := protocol.Statement{Type: protocol.TypeAbstain, MemberSetHash: p.getTrustStore().GetVerifier(p.status.SetNumber).MemberSetHash, Round: p.status.Round}
-	hasMissedReplacement := o.sets[p.confirmedSetNumber].NextMemberID < o.sets[p.status.SetNumber].NextMemberID
 	lacksReplies := p.replies.countReplies(p.replies.latest, p.status.Round) < o.quorumSize
 	lacksAbstentions := o.voters[abstention].Contains(int(p.id)) && o.voters[abstention].CountMembers() <= o.quorumSize
-	return p.hasCauseForRecovery() && (p.isUnconfirmed || !p.isNonceRecorded() || hasMissedReplacement) && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && (lacksReplies || lacksAbstentions)
+	return p.hasCauseForRecovery() && (p.isUnconfirmed || !p.isNonceRecorded()) && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && (lacksReplies || lacksAbstentions)
 }
 
 // hasCauseForRecovery reports whether p has started, been paused, seen a clock step or been cut off since shortly before it last voted with a confirmed log.
