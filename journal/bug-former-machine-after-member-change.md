@@ -22,6 +22,11 @@ A joiner's initial records now match any request, because they count only for th
 **Cost.** A member that was down at a replacement, at a removal of two, or at an admission that raises `2q - n` cannot complete a bare quorum.
 One that was down at any other admission now can. A joiner to four members needs all four as witnesses, or else asks the new set.
 
+Three of 3,000 simulated runs of four members meet that stall while a liar withholds its reply, and fail. Letting the simulator's operator run `recover` there was undone, because it excused stalls after any admission.
+
+**Checks.** `restart.ModelConfirmsOnlyCompleteLogAcrossMemberChanges` drives the real thresholds and records. With `-large` it finds no fork in 864 scenarios and 21,125,643 states.
+`sim.MoveSeeds` passed 2,500 seeds at each of 4 to 7 members, with that excuse. Without either threshold it fails within 13 seeds. Its member count is constant, so only the model and the guard's test cover a removal.
+
 **A stall that the fix caused.** A node that starts within twice the time bound of a handover asks the new set again, and then needed matches of the old one's remaining members too.
 Three joiners could not take over from three leavers while the fourth member was down. If the outgoing set has confirmed the log, and had not clearly retired at the start,
 the matches now count only in the new set. `guard.ConfirmationCountsUnlessItsSetHadRetired` and `cli.MemberReturnsAfterAllItsPeersWereReplaced` cover that.
