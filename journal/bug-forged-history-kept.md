@@ -11,8 +11,8 @@ It voted there and was ready, but served their handover and 58 forged batches, a
 The hash alone would admit the forged batches before it, so the engine ignores its peers until the trust store reaches that set. A node with a remote signer now keeps the file too.
 The first attempt also ignored requests for stored batches; a peer that lacked them then certified others and halted on the fork.
 
-**What remains.** A node without the file [cannot tell the forgery from a young network](bug-retired-keys-horizon.md): `consensus.KnownIssueRestoredNodeKeepsForgedHistory`.
-It [halts](bug-backfill-ignores-forged-handover.md) once its back-fill reaches the genuine handover. Only the latest handover is pinned. A forged earlier one can be stored (reasoned, not run); if it names another set, the node stays in `catching_up` until `data/` is cleared.
+**What remains.** A node without the file [cannot tell the forgery from a young network](bug-retired-keys-horizon.md). [Later rules](bug-first-handover-wins.md) limit that to a node which reaches no current member.
+It also [halts](bug-backfill-ignores-forged-handover.md) once its back-fill reaches the genuine handover. Only the latest handover is pinned. A forged earlier one can be stored (reasoned, not run); if it names another set, the node stays in `catching_up` until `data/` is cleared.
 
 **Tests.** `handoverlog.StoredHandoverHashExcludesForgery`, `node.NodeDoesNotVoteBelowStoredSetNumber`, `node.SignerHasStoredSetNumber`.
 

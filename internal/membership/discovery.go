@@ -87,3 +87,13 @@ func (r *directoryRequester) queryOffers() {
 	}
 	r.offers = nil
 }
+
+// SampleAddresses returns the addresses of up to count other members, and up to count bootstrap addresses, without duplicates.
+func (m *Manager) SampleAddresses(count int) []string {
+	addresses := drawSample(m.config.Random, m.addresses.listBootstrapAddresses(), count)
+	for _, id := range drawSample(m.config.Random, m.listUnlinked(m.verifier), count) {
+		addresses = append(addresses, m.GetAddress(id))
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == "" || address == m.config.AdvertisedAddress })
+}

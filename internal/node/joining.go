@@ -50,6 +50,10 @@ func (n *node) awaitAdmission(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := service.FetchHandovers(ctx); err != nil {
+		return err
+	}
+	n.hasAwaitedAdmission = true
 	peerListener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)
 	if err != nil {
 		return err

@@ -126,6 +126,8 @@ type node struct {
 	closers  []func() error
 	// minSetNumber is a member set that took office before this start.
 	minSetNumber uint32
+	// hasAwaitedAdmission means that this process has queried its peers for handovers until it found its keys.
+	hasAwaitedAdmission bool
 	// cancelRun ends the context of the steps.
 	cancelRun context.CancelCauseFunc
 }
@@ -157,7 +159,7 @@ func (n *node) runNode(ctx context.Context) error {
 		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore, n.trackSetNumber,
 		n.addFileChecks(ctx, n.connectSigner), n.addFileChecks(ctx, n.loadOrAwaitIdentity),
 		n.openSigner, n.openArchive, n.openOverflowLog, n.createFeed, n.createEngine, n.createServices, n.restoreEngine,
-		func() error { return n.environment.Host.WaitAtStartBarrier(ctx) }, n.openNetwork,
+		func() error { return n.environment.Host.WaitAtStartBarrier(ctx) }, func() error { return n.fetchMissedHandovers(ctx) }, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)
 }

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/descriptors"
@@ -35,6 +37,19 @@ func (n *node) loadTrustStore() (err error) {
 	hosttuning.LimitGarbage(len(n.trust.ListHandovers()))
 	n.descriptors, err = descriptors.ComputeBudget(descriptors.ReadLimit(), n.getVerifier().GetMemberCount())
 	return err
+}
+
+// maxTrustedHeadAge is the age of the latest stored batch up to which a node opens its links without asking for handovers first.
+const maxTrustedHeadAge = time.Minute
+
+// fetchMissedHandovers precedes the first link, which the holders of a retired key could open before any current member does.
+func (n *node) fetchMissedHandovers(ctx context.Context) error {
+	latest, err := n.archive.ReadLatestRun(archive.MaxBatch, 1)
+	if err != nil || n.hasAwaitedAdmission ||
+		len(latest) > 0 && n.environment.ReadWallClock().Sub(time.UnixMilli(latest[0].Header.TimeUnixMillis)).Abs() <= maxTrustedHeadAge {
+		return err
+	}
+	return n.services.membership.FetchHandovers(ctx)
 }
 
 // checkStoredNetwork precedes the first write. A node that waits for its admission would otherwise replace the handovers of another network.

@@ -171,3 +171,19 @@ func (m *Directory) Transcode(c *codec.Codec) {
 	codec.Optional(c, &m.Named)
 	codec.Slice(c, &m.Addresses, protocol.MaxMemberCount)
 }
+
+// HandoverDigest states which handovers the sender trusts. It counts only on a link with the sender's current key.
+type HandoverDigest struct {
+	SetNumber uint32
+	// Digest covers the header hashes of the handovers to the member sets 1 to SetNumber.
+	Digest protocol.Hash
+	// IsReply marks the response to a digest that differed.
+	IsReply bool
+}
+
+// Transcode implements [codec.Value].
+func (m *HandoverDigest) Transcode(c *codec.Codec) {
+	c.Uint32(&m.SetNumber)
+	m.Digest.Transcode(c)
+	c.Bool(&m.IsReply)
+}

@@ -75,6 +75,7 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[ReleaseRequest]()},
 	{Type: reflect.TypeFor[ReleaseReply]()},
 	{Type: reflect.TypeFor[NodesAnnouncement]()},
+	{Type: reflect.TypeFor[HandoverDigest]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {
@@ -128,10 +129,13 @@ func (message *Message) Transcode(c *codec.Codec) {
 	message.Body.Transcode(c)
 }
 
-// IsRecoveryReply reports whether frame has the kind of a [RecoveryReply], without decoding it.
-func IsRecoveryReply(frame []byte) bool {
-	return len(frame) > 0 && frame[0] == bodyKinds[reflect.TypeFor[*RecoveryReply]()]
+// HasBodyType reports whether frame has the kind of a message with a body of type T, without decoding it.
+func HasBodyType[T Body](frame []byte) bool {
+	return len(frame) > 0 && frame[0] == bodyKinds[reflect.TypeFor[T]()]
 }
+
+// IsRecoveryReply reports whether frame has the kind of a [RecoveryReply].
+func IsRecoveryReply(frame []byte) bool { return HasBodyType[*RecoveryReply](frame) }
 
 // Decode returns the message that frame encodes.
 func Decode(frame []byte) (*Message, error) {

@@ -4,6 +4,7 @@ package members
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -68,6 +69,7 @@ type Service struct {
 	// mutex guards the fields below. The voting loop never takes it.
 	mutex   sync.Mutex
 	manager *membership.Manager
+	digests digestComparison
 	// queriedAddresses holds those with a query in progress, by the type of its response.
 	queriedAddresses map[reflect.Type]map[string]bool
 	// applicantKey is nil unless the node waits for its admission.
@@ -119,6 +121,7 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 		logger: config.Logger, trust: config.Trust, clock: config.Clock, identity: config.Identity, links: config.Links, engine: config.Engine, handleSuspectedFork: config.HandleSuspectedFork,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
 		events:     core.NewInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
+		digests:      digestComparison{trust: config.Trust},
 		applicantKey: applicantKey, readinessWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	service.failureReports.Interval = time.Second / claimRate
@@ -196,7 +199,11 @@ func (service *Service) HandleMessage(from protocol.MemberID, message *wire.Mess
 }
 
 func (service *Service) HandleLinkState(peer protocol.MemberID, isLinked bool) {
-	service.events.PushCall(func(consensus.Instant) { service.manager.HandleLinkState(peer, isLinked) })
+	service.events.PushCall(func(consensus.Instant) {
+		if service.manager.HandleLinkState(peer, isLinked); isLinked {
+			service.digests.sendDigest(peer)
+		}
+	})
 }
 
 // FollowActions runs on the voting loop, and wakes the service only when a header names a set or hands over.
@@ -254,6 +261,8 @@ func (service *Service) advanceManager(ctx context.Context, events []core.Event)
 	for _, next := range events {
 		if next.Call != nil {
 			next.Call(service.clock.ReadInstant())
+		} else if digest, isDigest := next.Message.Body.(*wire.HandoverDigest); isDigest {
+			service.handleDigest(next.From, digest)
 		} else {
 			service.manager.HandleMessage(next.From, next.Message.Body)
 		}
@@ -262,6 +271,7 @@ func (service *Service) advanceManager(ctx context.Context, events []core.Event)
 	if set := service.trust.GetLatestVerifier().MemberSet; service.setNumber.Swap(set.Number) != set.Number {
 		service.logger.Info("member set changed", "member_set", set.Number, "member_count", len(set.Members))
 		channels.SendSignal(service.events.Wake) // The engine may have added the set after SetHead.
+		service.digests.sendDigest(service.links.SamplePeers(math.MaxInt)...)
 	}
 	for _, query := range actions.Queries {
 		startQuery(ctx, service, query.Address, query.Request, func(directory *wire.Directory) { service.manager.HandleQueryResponse(query.Address, directory) })
@@ -288,7 +298,7 @@ func (service *Service) advanceManager(ctx context.Context, events []core.Event)
 		service.logger.Warn("member set request has not taken effect", "request", notice.DescribeRequest(), "outcome", notice.Outcome, "reason", notice.Reason)
 	}
 	if service.links.Network != nil {
-		service.links.PerformSends(actions.Sends)
+		service.links.PerformSends(append(actions.Sends, service.digests.takeSends()...))
 		if actions.ArePeersChanged {
 			service.links.Network.SetPeers(service.listPeers())
 		}

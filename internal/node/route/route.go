@@ -19,7 +19,7 @@ const (
 // ClassifyMessage returns the consumer of body.
 func ClassifyMessage(body wire.Body) Service {
 	switch body.(type) {
-	case *wire.SetRequests, *wire.SetOffer, *wire.SetReadiness, *wire.MemberAddress, *wire.DirectoryRequest, *wire.Directory:
+	case *wire.SetRequests, *wire.SetOffer, *wire.SetReadiness, *wire.MemberAddress, *wire.DirectoryRequest, *wire.Directory, *wire.HandoverDigest:
 		return ServiceMembership
 	case *wire.HistoryRequest, *wire.HistoryResponse, *wire.FrontierRequest, *wire.FrontierResponse:
 		return ServiceHistory

@@ -1,0 +1,83 @@
+package members
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// digestComparison finds a handover that retired keys have forged to an authentic member set. That set's hash does not
+// cover its handover, so its certificates and links work with either one. Only its members can tell which they trust.
+type digestComparison struct {
+	trust *protocol.TrustStore
+	// digests is indexed by member set number.
+	digests []protocol.Hash
+	// dissenters holds the members of the set dissentSetNumber whose latest digest for that set differed.
+	dissenters       map[protocol.MemberID]struct{}
+	dissentSetNumber uint32
+	sends            []consensus.Send
+}
+
+// computeDigest requires that the trust store has the member set setNumber.
+func (c *digestComparison) computeDigest(setNumber uint32) protocol.Hash {
+	if c.digests == nil {
+		c.digests = make([]protocol.Hash, 1)
+	}
+	for number := uint32(len(c.digests)); number <= setNumber; number++ {
+		headerHash := c.trust.GetHandover(number).Certificate.Header.ComputeHash()
+		c.digests = append(c.digests, sha256.Sum256(slices.Concat(c.digests[number-1][:], headerHash[:])))
+	}
+	return c.digests[setNumber]
+}
+
+// sendDigest queues the digest for the latest member set, unless that is the genesis set.
+func (c *digestComparison) sendDigest(recipients ...protocol.MemberID) {
+	if number := c.trust.GetLatestVerifier().MemberSet.Number; number > 0 && len(recipients) > 0 {
+		c.sends = append(c.sends, consensus.Send{To: recipients, Message: &wire.Message{Body: &wire.HandoverDigest{SetNumber: number, Digest: c.computeDigest(number)}}})
+	}
+}
+
+func (c *digestComparison) takeSends() (sends []consensus.Send) {
+	sends, c.sends = c.sends, nil
+	return sends
+}
+
+// addDigest reports whether received makes the dissenters of the latest member set more than can be faulty.
+// It ignores a digest for a later set, because this node sends its own on reaching that set and gets a reply.
+func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.HandoverDigest) (isRefuted bool) {
+	latest := c.trust.GetLatestVerifier()
+	if received.SetNumber > latest.MemberSet.Number {
+		return false
+	}
+	expected := c.computeDigest(received.SetNumber)
+	if received.Digest != expected && !received.IsReply {
+		reply := &wire.HandoverDigest{SetNumber: received.SetNumber, Digest: expected, IsReply: true}
+		c.sends = append(c.sends, consensus.Send{To: []protocol.MemberID{from}, Message: &wire.Message{Body: reply}})
+	}
+	if received.SetNumber != latest.MemberSet.Number || received.SetNumber == 0 || latest.MemberSet.FindMember(from) == nil {
+		return false
+	}
+	if c.dissentSetNumber != received.SetNumber {
+		c.dissenters, c.dissentSetNumber = make(map[protocol.MemberID]struct{}), received.SetNumber
+	}
+	previousCount, faultLimit := len(c.dissenters), protocol.ComputeFaultLimit(latest.GetMemberCount())
+	if delete(c.dissenters, from); received.Digest != expected {
+		c.dissenters[from] = struct{}{}
+	}
+	return previousCount <= faultLimit && len(c.dissenters) > faultLimit
+}
+
+// handleDigest halts this process without reporting a fork, because a report would count towards halting the other members.
+func (service *Service) handleDigest(from protocol.MemberID, received *wire.HandoverDigest) {
+	if !service.digests.addDigest(from, received) {
+		return
+	}
+	service.logger.Error("more members than can be faulty trust other handovers, so this node's history may be forged with retired keys; it halts. "+
+		"Compare member.set with other members'. If it differs, delete the data directory and the vote log, and restore member.set from a trusted member",
+		"member_set", received.SetNumber, "members", slices.Sorted(maps.Keys(service.digests.dissenters)))
+	service.engine.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(consensus.ReasonFork) })
+}

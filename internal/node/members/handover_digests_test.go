@@ -1,0 +1,43 @@
+package members
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// buildComparison has two handovers, the last of which removes one of 8 members. Only the first depends on timeOffsetMillis.
+func buildComparison(timeOffsetMillis int64) *digestComparison {
+	network := testnet.New(8, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	_, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, func(header *protocol.Header) { header.TimeUnixMillis += timeOffsetMillis })
+	next.HandOver(testnet.Edit{Leaving: []protocol.MemberID{7}}, nil)
+	return &digestComparison{trust: network.Trust}
+}
+
+func TestOnlyOverAThirdOfLatestSetRefuteHandovers(t *testing.T) {
+	own, other := buildComparison(0), buildComparison(1)
+	addDigest := func(from protocol.MemberID, source *digestComparison, setNumber uint32) bool {
+		return own.addDigest(from, &wire.HandoverDigest{SetNumber: setNumber, Digest: source.computeDigest(setNumber)})
+	}
+	for _, from := range []protocol.MemberID{1, 1, 2, 7} {
+		require.False(t, addDigest(from, other, 2), "member=%d is faulty or has left", from)
+	}
+	require.False(t, addDigest(3, other, 1), "the digest is for a retired set")
+	require.False(t, own.addDigest(3, &wire.HandoverDigest{SetNumber: 3}), "the digest is for an unknown set")
+	require.False(t, addDigest(2, own, 2))
+	require.False(t, addDigest(3, other, 2), "member 2 has withdrawn its dissent")
+	require.True(t, addDigest(4, other, 2))
+}
+
+func TestDifferingDigestGetsOneReply(t *testing.T) {
+	own, other := buildComparison(0), buildComparison(1)
+	own.sendDigest(1)
+	other.addDigest(0, own.takeSends()[0].Message.Body.(*wire.HandoverDigest))
+	own.addDigest(1, other.takeSends()[0].Message.Body.(*wire.HandoverDigest))
+	require.Len(t, own.dissenters, 1)
+	require.Empty(t, own.takeSends())
+}

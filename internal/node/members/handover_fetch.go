@@ -1,0 +1,109 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	// fetchSourceCount is the number of members that FetchHandovers asks. If a third lie, it misses every honest one with a probability of 2e-8.
+	fetchSourceCount = 16
+	// A source has fetchPageTimeout for each page. After fetchTimeout, the running node fetches the remaining pages from any peer.
+	fetchPageTimeout, fetchTimeout = 2 * time.Second, 10 * time.Second
+	// fetchPagesPerSecond is half of a peer port's limit for queries.
+	fetchPagesPerSecond = 4
+)
+
+// handoverSource is a peer port that has supplied the handovers up to setNumber.
+type handoverSource struct {
+	address   string
+	setNumber uint32
+	// page is the latest response, or nil if the query failed.
+	page *wire.Directory
+}
+
+// FetchHandovers asks several peer ports for the handovers that this node lacks, and waits for all of them. If two supply valid
+// handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. It precedes RunManager and every link.
+func (service *Service) FetchHandovers(ctx context.Context) error {
+	defer service.lockManager()()
+	var sources []*handoverSource
+	for _, address := range service.manager.SampleAddresses(fetchSourceCount) {
+		sources = append(sources, &handoverSource{address: address, setNumber: service.trust.GetLatestVerifier().MemberSet.Number})
+	}
+	if err := service.trust.AddAtomically(func(staged *protocol.TrustStore) error { return fetchPages(ctx, staged, slices.Clone(sources)) }); err != nil {
+		return fmt.Errorf("%w; one of the two is forged with retired keys, so this node does not start: run `laketon import` with only nodes that you trust, then start it again", err)
+	}
+	service.manager.SetHead(service.clock.ReadInstant(), nil)
+	for _, source := range sources {
+		if source.page != nil {
+			service.manager.HandleQueryResponse(source.address, source.page)
+		}
+	}
+	return nil
+}
+
+// fetchPages adds the valid handovers of sources to trust. It fails only on a conflict.
+func fetchPages(ctx context.Context, trust *protocol.TrustStore, sources []*handoverSource) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	for limiter := rate.NewLimiter(fetchPagesPerSecond, fetchPagesPerSecond); len(sources) > 0 && limiter.Wait(ctx) == nil; {
+		var queries sync.WaitGroup
+		for _, source := range sources {
+			queries.Go(func() { source.queryPage(ctx, trust.GetLatestVerifier().NetworkID) })
+		}
+		queries.Wait()
+		var remaining []*handoverSource
+		for _, source := range sources {
+			switch hasMore, err := source.addPage(trust); {
+			case errors.Is(err, protocol.ErrConflictingHandover):
+				return fmt.Errorf("the peer at %s contradicts another: %w", source.address, err)
+			case hasMore:
+				remaining = append(remaining, source)
+			}
+		}
+		sources = remaining
+	}
+	return nil
+}
+
+func (source *handoverSource) queryPage(ctx context.Context, networkID protocol.Hash) {
+	ctx, cancel := context.WithTimeout(ctx, fetchPageTimeout)
+	defer cancel()
+	encoded, err := transport.SendQuery(ctx, source.address, networkID, codec.Encode(&wire.DirectoryRequest{SetNumber: source.setNumber}))
+	if source.page = new(wire.Directory); err != nil || codec.Decode(encoded, source.page) != nil {
+		source.page = nil
+	}
+}
+
+// addPage verifies only the handovers whose headers trust lacks. After an error it discards the page.
+func (source *handoverSource) addPage(trust *protocol.TrustStore) (hasMore bool, err error) {
+	if source.page == nil {
+		return false, nil
+	}
+	var added []*protocol.Handover
+	for _, handover := range source.page.Handovers {
+		if source.setNumber++; handover.Update.Number != source.setNumber {
+			source.page = nil
+			return false, nil
+		}
+		if held := trust.GetHandover(source.setNumber); held == nil || held.Certificate.Header.ComputeHash() != handover.Certificate.Header.ComputeHash() {
+			added = append(added, new(handover)) // The copy does not retain the page.
+		}
+	}
+	if _, err := trust.AddHandovers(added); err != nil {
+		source.page = nil
+		return false, err
+	}
+	return source.page.HasMore && len(source.page.Handovers) > 0, nil
+}

@@ -1,0 +1,151 @@
+package node_test
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+)
+
+// buildRotationHandover returns a handover of the genesis set in which the given members rotate.
+func buildRotationHandover(t *testing.T, cluster *nodetest.Cluster, timeOffsetMillis int64, rotating ...protocol.MemberID) *protocol.Handover {
+	t.Helper()
+	trust := cluster.Trust.CopyUpTo(0)
+	network := &testnet.Network{Genesis: trust.GetGenesis(), Trust: trust, Verifier: trust.GetVerifier(0)}
+	for _, member := range cluster.Members {
+		owner, err := config.LoadOwnerKey(filepath.Join(filepath.Dir(member.ConfigFile), config.OwnerKeyFileName))
+		require.NoError(t, err)
+		generations, err := config.LoadOnlineKeys(member.Config.KeyFile)
+		require.NoError(t, err)
+		network.Owners, network.Keys = append(network.Owners, owner), append(network.Keys, signer.NewOnlineKeys(generations[0].Seeds))
+	}
+	network.HandOver(testnet.Edit{Rotating: rotating}, func(header *protocol.Header) { header.TimeUnixMillis += timeOffsetMillis })
+	return trust.GetHandover(1)
+}
+
+// serveHandovers answers directory queries at the address of the stopped member at index, each after delay.
+func serveHandovers(t *testing.T, cluster *nodetest.Cluster, index int, delay time.Duration, handovers ...protocol.Handover) {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", cluster.Members[index].Config.PeerListenAddress)
+	require.NoError(t, err)
+	var server sync.WaitGroup
+	t.Cleanup(server.Wait)
+	server.Go(func() {
+		transport.ServeQueries(t.Context(), listener, 16, cluster.Trust.GetVerifier(0).NetworkID, func(string, []byte) []byte {
+			time.Sleep(delay)
+			return codec.Encode(&wire.Directory{Handovers: handovers})
+		})
+	})
+}
+
+func TestEmptyNodeFetchesHandoverBeforeItsFirstLink(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	handover := buildRotationHandover(t, cluster, 0, 1, 2, 3)
+	invalid := *handover
+	invalid.Certificate.Header.TimeUnixMillis++
+	serveHandovers(t, cluster, 1, 0)
+	serveHandovers(t, cluster, 2, 0, invalid)
+	serveHandovers(t, cluster, 3, 200*time.Millisecond, *handover)
+	configurations := make(chan transport.Config, 1)
+	cluster.Members[0].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
+		configurations <- configuration
+		return transport.NewMesh(configuration)
+	}
+	cluster.StartMember(0)
+	admitFrame, reply := (<-configurations).AdmitFrame, codec.Encode(&wire.Message{Body: new(wire.RecoveryReply)})
+	digest := codec.Encode(&wire.Message{Body: new(wire.HandoverDigest)})
+	for _, frame := range [][]byte{reply, digest} {
+		require.False(t, admitFrame(1, cluster.Trust.GetVerifier(0).MemberSet.Members[1].IdentityKey, frame), "the key is retired")
+		require.True(t, admitFrame(1, handover.Update.Updated[0].IdentityKey, frame))
+	}
+}
+
+func TestEmptyNodeDoesNotStartOnConflictingHandovers(t *testing.T) {
+	t.Parallel()
+	for name, isListed := range map[string]bool{"listed keys": true, "unlisted keys": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+			member := cluster.Members[0]
+			serveHandovers(t, cluster, 1, 0, *buildRotationHandover(t, cluster, 1, 1, 2, 3))
+			serveHandovers(t, cluster, 2, 200*time.Millisecond, *buildRotationHandover(t, cluster, 0, 1, 2, 3))
+			if !isListed {
+				seeds, err := signer.GenerateOnlineSeeds(rand.Reader)
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(member.Config.KeyFile, config.EncodeOnlineKeys([]config.KeyGeneration{{KeySequence: 1, Seeds: seeds}}), 0o600))
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			require.ErrorIs(t, node.Run(ctx, member.Config, member.Environment), protocol.ErrConflictingHandover)
+			stored, err := handoverlog.ReadHandovers(member.Config.DataDirectory)
+			require.NoError(t, err)
+			require.Empty(t, stored)
+			require.NoFileExists(t, filepath.Join(filepath.Dir(member.Config.VoteLogFile), handoverlog.SetNumberFileName))
+		})
+	}
+}
+
+// The node gets no old batches, as from peers that have pruned them, so its back-fill cannot find the authentic handover.
+func TestNodeWithForgedHandoverToAuthenticSetHalts(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	misled := cluster.Members[3]
+	cluster.StopMember(3)
+	completeHandover(t, cluster)
+	cluster.WaitForProgress(0, 2*wire.MaxChainCommitCount)
+	stored, err := handoverlog.ReadHandovers(cluster.Members[0].Config.DataDirectory)
+	require.NoError(t, err)
+	forged := stored[0]
+	forged.Certificate.Header.TimeUnixMillis++
+	forged.Certificate = *cluster.CertifyHeader(&forged.Certificate.Header)
+	trust := cluster.Trust.CopyUpTo(0)
+	log, err := handoverlog.Open(misled.Config.DataDirectory, trust)
+	require.NoError(t, err)
+	_, err = trust.AddHandover(forged)
+	require.NoError(t, err)
+	require.NoError(t, log.Sync())
+	misled.Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
+		admitFrame := configuration.AdmitFrame
+		configuration.AdmitFrame = func(from transport.PeerID, identityKey [32]byte, frame []byte) bool {
+			return !wire.HasBodyType[*wire.HistoryResponse](frame) && admitFrame(from, identityKey, frame)
+		}
+		return transport.NewMesh(configuration)
+	}
+
+	cluster.StartMember(3)
+	status := cluster.WaitForStatus(3, hasReason("fork"))
+	require.Equal(t, document.StateHalted, status.State)
+	cluster.WaitForProgress(0, 3)
+}
+
+// Expected failure: the node has the same inputs as in a network whose authentic handover this is (journal/bug-first-handover-wins.md).
+func TestKnownIssueIsolatedNodeTrustsForgedHandover(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	forged := buildRotationHandover(t, cluster, 1, 1, 2, 3)
+	serveHandovers(t, cluster, 1, 0, *forged)
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
+	require.NoError(t, cluster.Members[0].Client.FetchHandovers(t.Context()))
+	knownissue.RequireReproduced(t, cluster.Trust.GetHandover(1) != nil)
+}

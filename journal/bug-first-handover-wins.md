@@ -1,0 +1,36 @@
+# A node trusted the first valid handover that reached it
+
+Found by a model testing restores, as the remainder of [the forged history](bug-forged-history-kept.md) and [the horizon from retired keys](bug-retired-keys-horizon.md).
+
+**Symptom.** A node without its latest `member.set` followed holders of retired keys although current members were reachable. After a forged handover to the real member set it voted there, and served the forgery for good if its peers had pruned the real handover's batch.
+
+**Causes.**
+
+- The node opened its links at once, and asked for handovers only while it lacked a quorum of them. Holders of retired keys that dialled first were such a quorum.
+- A member set's hash does not cover its handover, so links and certificates worked with either handover, and nothing compared the two.
+
+**Fix.**
+
+- A node without a batch of the last minute asks 16 members and its bootstrap addresses before it opens a link, and stages their handovers together. A source that withholds a handover has no effect. Two valid handovers that conflict end the start, and neither is stored.
+  This also gives a node that was offline its handovers before a [forged fork](bug-lagging-fork-reporter.md) or [address](bug-retired-key-moves-node.md) can reach it over a link.
+- Linked members exchange a digest of all their handovers, which counts only under a current key. If over `f` members of the node's latest set differ, one of them is honest, and the node halts. It neither stores nor reports that halt.
+
+An earlier note rejected the second rule, because `f` liars and one misled node can then halt the others. They already could, through the misled node's back-fill, and across restarts.
+
+**Rejected (reasoned, not built).**
+
+| Option | Why not |
+| --- | --- |
+| Require the next set's first certificate with each handover | Past handovers have none stored, and it needs a format change. |
+| Adopt the handovers of the dissenting members | They may be `f` liars and one misled node. |
+| Sign nothing with a lost log until the operator supplies `member.set` | A backup from before the handover has that file, and is exposed as before. |
+| Do not start until some member answers | The forgers answer, and the first start of a network has nobody to ask. |
+| After a vote in a forged set, skip the logged certificates of unknown sets | The forgers chose that vote's set number and round, and the signer signs nothing below them. The operator has to replace `member.set` anyway, and a new vote log is safe then. |
+
+**What remains.** A node that reaches only the forgers has the inputs of an honest network with their history: `node.KnownIssueIsolatedNodeTrustsForgedHandover`, `consensus.KnownIssueEmptyMachineVotesInRetiredSet`, `consensus.KnownIssueVoteInForgedSetBlocksRestoration`.
+A node that ran on behind a partition, and the pages after the first 10 s, get only the second rule.
+
+**Tests.** `node.EmptyNodeFetchesHandoverBeforeItsFirstLink`, `node.EmptyNodeDoesNotStartOnConflictingHandovers` and `node.NodeWithForgedHandoverToAuthenticSetHalts` fail without the rules.
+`members.OnlyOverAThirdOfLatestSetRefuteHandovers` guards the threshold.
+
+**Cost.** Such a start takes up to 2 s longer if a sampled address hangs. One liar with a quorum of retired keys can refuse a start to a node that lacks their handover, until its operator imports from trusted nodes. One message of 58 bytes for each link and member set.
