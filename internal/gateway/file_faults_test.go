@@ -317,3 +317,35 @@ func TestLostKeysOfBatchesThatNobodyHasRaiseFloor(t *testing.T) {
 		require.Len(c, answer.Entries, 12, "the pending entries were kept")
 	})
 }
+
+func TestEachChangedByteOfIdentityStopsStart(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.firms[1]
+		c.startAndWait(c.firms...)
+		for _, stopped := range c.firms {
+			stopped.stopGateway()
+		}
+		path := filepath.Join(f.config.DataDirectory, "identity")
+		intact, err := os.ReadFile(path)
+		require.NoError(c, err)
+		for offset := range intact {
+			damaged := slices.Clone(intact)
+			damaged[offset] ^= 1
+			require.NoError(c, os.WriteFile(path, damaged, 0o600))
+			f.startGateway()
+			err := f.waitForExit()
+			require.ErrorContains(c, err, "read "+path, "offset=%d", offset)
+		}
+	})
+}
+
+func TestUnreadDamagedBatchIsRepairedBeforePeersPruneIt(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.startFirmWithLongestRetention()
+		for _, path := range f.listFilesByKind()["batches/*.segment"][1:6] {
+			require.NoError(c, fileFaults["damage"](path))
+		}
+		time.Sleep(40 * period)
+		require.True(c, f.canStream(f.getStatus().AppliedBatch))
+	})
+}

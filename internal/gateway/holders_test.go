@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,32 +94,63 @@ func TestStreamContinuesIfAllStorersLoseShardOfUnreadBatch(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStreamStopsWithoutAnyCopy(t *testing.T) {
-	for name, loseCopies := range map[string]func(*cluster){
-		"content": func(c *cluster) {
-			for _, f := range c.firms {
-				f.removeDirectory("shards")
-				f.removeDirectory("proposals")
-			}
-		},
-		"certificates": func(c *cluster) {
-			time.Sleep(8 * period)
-			c.pruneNodes()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
+// copyLosses maps the reason that a gateway must give to the loss that stops the stream.
+var copyLosses = map[string]func(*cluster){
+	"no gateway has supplied the sealed batch=": func(c *cluster) {
+		for _, f := range c.firms {
+			f.removeDirectory("shards")
+			f.removeDirectory("proposals")
+		}
+	},
+	"no node or gateway retains": func(c *cluster) {
+		time.Sleep(8 * period)
+		c.pruneNodes()
+	},
+}
+
+// runStoppedStream calls test for each of copyLosses, once the gateways have run without a copy. Firm 0 has entries in the lost batch.
+func runStoppedStream(t *testing.T, test func(c *cluster, expectedReason, backupOfLeader string, leader *firm)) {
+	for expectedReason, loseCopies := range copyLosses {
+		t.Run(expectedReason, func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 				c.startAndWait(c.firms...)
+				c.firms[0].postBacklog("a")
 				c.stopAfterSeal()
+				leader := c.firms[c.chain.getLeader(c.chain.latest.GetValue())]
+				backup := leader.copyDisk()
 				loseCopies(c)
 				for _, f := range c.firms {
 					f.startGateway()
 				}
 				time.Sleep(conditionTimeout)
-				knownissue.RequireReproduced(t, c.firms[0].getStatus().State == document.GatewayCatchingUp)
+				test(c, expectedReason, backup, leader)
 			})
 		})
 	}
+}
+
+func TestKnownIssueStreamStopsWithoutAnyCopy(t *testing.T) {
+	runStoppedStream(t, func(c *cluster, _, _ string, _ *firm) {
+		knownissue.RequireReproduced(c.T, c.firms[0].getStatus().State == document.GatewayCatchingUp)
+	})
+}
+
+func TestStoppedStreamGivesReasonAndQueueAndResumesWithOneCopy(t *testing.T) {
+	runStoppedStream(t, func(c *cluster, expectedReason, backupOfLeader string, leader *firm) {
+		var page document.QueuePage
+		c.firms[0].requireCatchingUp(expectedReason)
+		require.Empty(c, c.firms[0].callAPI(http.MethodGet, "/v1/queue", nil, &page))
+		require.Equal(c, document.EntryUndecided, page.Status)
+		require.NotEmpty(c, page.Entries)
+		leader.firstNodeBatch.Store(0)
+		for _, f := range c.firms {
+			f.stopGateway()
+		}
+		leader.config.DataDirectory = backupOfLeader
+		c.startAndWait(c.firms...)
+		c.firms[0].waitForEmptyQueue()
+		require.Len(c, c.firms[1].listFinalKeys(0), 120)
+	})
 }
 
 func TestStreamContinuesAfterChangeThatReplacesAllMembers(t *testing.T) {

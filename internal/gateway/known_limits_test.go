@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,23 +11,6 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
-
-func TestKnownIssueUnreadDamagedBatchOutlastsPeersRetention(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		f := c.startFirmWithLongestRetention()
-		for _, path := range f.listFilesByKind()["batches/*.segment"][1:6] {
-			require.NoError(c, fileFaults["damage"](path))
-		}
-		time.Sleep(40 * period)
-		lastBatch, isServed := f.getStatus().AppliedBatch, false
-		for range 10 {
-			isServed = f.canStream(lastBatch)
-			time.Sleep(period)
-		}
-		require.EqualValues(c, 1, f.getStatus().FirstBatch)
-		knownissue.RequireReproduced(c, !isServed)
-	})
-}
 
 func TestKnownIssueBacklogOfLeavingFirmIsDropped(t *testing.T) {
 	const handoverBatch = 24

@@ -123,11 +123,17 @@ func TestDivergedStoreStopsGateway(t *testing.T) {
 }
 
 func TestRetiredKeysForgeNoPrunedCertificate(t *testing.T) {
+	checkForgedCertificatesAreIgnored(t, []testnet.Edit{{Rotating: []protocol.MemberID{0, 2, 3}}})
+}
+
+func TestCertificateOfLatestSetMustLinkToHistoryOfNode(t *testing.T) {
+	checkForgedCertificatesAreIgnored(t, nil)
+}
+
+// checkForgedCertificatesAreIgnored lets the fastest peer serve certificates without seals, signed by a quorum of the first member set.
+func checkForgedCertificatesAreIgnored(t *testing.T, edits []testnet.Edit) {
 	const epochLength = 24
-	options := clusterOptions{
-		memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{0, 2, 3}}},
-		editParameters: func(parameters *protocol.Parameters) { parameters.EpochLength = epochLength },
-	}
+	options := clusterOptions{memberCount: 4, edits: edits, editParameters: func(parameters *protocol.Parameters) { parameters.EpochLength = epochLength }}
 	runCluster(t, options, func(c *cluster) {
 		var forgedCount atomic.Int64
 		returning, retired := c.firms[1], c.chain.sets[0]
@@ -148,7 +154,7 @@ func TestRetiredKeysForgeNoPrunedCertificate(t *testing.T) {
 		c.startAndWait(c.firms...)
 		returning.stopGateway()
 		c.postForPeriods(8)
-		c.waitUntil("the keys are retired", func() bool { return c.chain.latest.GetValue() > epochLength+2 })
+		c.waitUntil("the first epoch has ended", func() bool { return c.chain.latest.GetValue() > epochLength+2 })
 		returning.firstNodeBatch.Store(epochLength - 4)
 		c.startAndWait(returning)
 		c.checkStreams()

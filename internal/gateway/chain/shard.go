@@ -4,13 +4,19 @@ import (
 	"fmt"
 
 	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
+// GetMaxContentSize is [stream.ComputeMaxContentSize] for batch.
+func (batch *Batch) GetMaxContentSize() int {
+	return stream.ComputeMaxContentSize(batch.Parameters.GetMaxBatchBytes(), batch.Verifier.GetMemberCount())
+}
+
 // GetMaxShardMessageSize bounds the encoding of an erasure.DescribedShard of batch.
 func (batch *Batch) GetMaxShardMessageSize() int {
-	return batch.Code.ComputeShardSize(batch.Parameters.GetMaxBatchBytes()) + erasure.MaxShardOverhead
+	return batch.Code.ComputeShardSize(batch.GetMaxContentSize()) + erasure.MaxShardOverhead
 }
 
 // GetMaxBodySize bounds the encoding of an erasure.Body of batch.
@@ -24,7 +30,7 @@ func (batch *Batch) DecodeShard(encoded []byte, storer protocol.MemberID) (*eras
 	if err := codec.Decode(encoded, described); err != nil {
 		return nil, err
 	}
-	descriptor, headerHash, maxSize := &described.Descriptor, batch.Header.ComputeHash(), batch.Parameters.GetMaxBatchBytes()
+	descriptor, headerHash, maxSize := &described.Descriptor, batch.Header.ComputeHash(), batch.GetMaxContentSize()
 	if descriptor.Batch != batch.Number || descriptor.HeaderHash != headerHash || descriptor.ContentSize > uint32(maxSize) {
 		return nil, fmt.Errorf("descriptor has batch=%d headerHash=%s contentSize=%d, expected %d, %s and at most %d",
 			descriptor.Batch, descriptor.HeaderHash, descriptor.ContentSize, batch.Number, headerHash, maxSize)

@@ -75,6 +75,7 @@ type Services struct {
 	// LastRunBatch is the last batch that can deliver entries of Member, or nil unless that is leaving.
 	LastRunBatch atomic.Pointer[uint64]
 
+	streamFailure atomic.Pointer[streamFailure]
 	// warnings maps an Operation to its *rate.Sometimes.
 	warnings sync.Map
 }

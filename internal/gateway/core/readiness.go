@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,20 +69,62 @@ func (services *Services) CheckProgress() error {
 		return errors.New("the node has reported no certificate")
 	}
 	maxDuration := MaxLagBatchCount * latest.Parameters.GetPeriod()
-	signingErr := services.Signing.checkSignatures(maxDuration)
+	signingErr, streamErr := services.Signing.checkSignatures(maxDuration), services.explainStream()
 	switch age := time.Since(latest.ReceivedAt); {
 	case age > maxDuration:
 		return fmt.Errorf("the node has reported no certificate for %s after batch=%d, expected one within %s", age.Round(time.Second), latest.Number, maxDuration)
+	case streamErr != nil && services.IsStreamBlocked():
+		return streamErr
 	case services.Queue.HasMissingEntries():
 		return errors.New("the queue lacks acknowledged entries, which the stream has not shown so far")
 	case signingErr != nil:
 		return signingErr
 	case !services.HasPassedFence():
-		return fmt.Errorf("gateway has applied_batch=%d, expected a batch from after its start", appliedBatch)
+		return cmp.Or(streamErr, fmt.Errorf("gateway has applied_batch=%d, expected a batch from after its start", appliedBatch))
 	case services.AwaitsPredecessor.Load():
 		return errors.New("an earlier gateway of this member may still take entries, or this one was superseded and first delivers its pending ones")
 	case appliedBatch+MaxLagBatchCount < latest.Number:
-		return fmt.Errorf("gateway has applied_batch=%d, expected at most %d before the node's batch=%d", appliedBatch, MaxLagBatchCount, latest.Number)
+		return cmp.Or(streamErr, fmt.Errorf("gateway has applied_batch=%d, expected at most %d before the node's batch=%d", appliedBatch, MaxLagBatchCount, latest.Number))
+	}
+	return services.Queue.CheckDisk()
+}
+
+// streamFailure is why the stream has not advanced beyond appliedBatch since firstFailedAt.
+type streamFailure struct {
+	appliedBatch  uint64
+	firstFailedAt time.Time
+	err           error
+}
+
+// RecordStreamFailure records why the batch after appliedBatch cannot be applied, unless err is nil or that batch is not the next one.
+func (services *Services) RecordStreamFailure(appliedBatch uint64, err error) {
+	if err == nil || appliedBatch != services.Batches.GetAppliedBatch() {
+		return
+	}
+	failure := &streamFailure{appliedBatch, time.Now(), err}
+	if previous := services.findStreamFailure(); previous != nil {
+		failure.firstFailedAt = previous.firstFailedAt
+	}
+	services.streamFailure.Store(failure)
+}
+
+func (services *Services) findStreamFailure() *streamFailure {
+	if failure := services.streamFailure.Load(); failure != nil && failure.appliedBatch == services.Batches.GetAppliedBatch() {
+		return failure
+	}
+	return nil
+}
+
+// IsStreamBlocked reports whether every attempt at the next batch has failed for MaxLagBatchCount periods.
+func (services *Services) IsStreamBlocked() bool {
+	failure := services.findStreamFailure()
+	return failure != nil && time.Since(failure.firstFailedAt) >= MaxLagBatchCount*services.Chain.GetLatest().Parameters.GetPeriod()
+}
+
+// explainStream returns the last failure at the next batch, or nil.
+func (services *Services) explainStream() error {
+	if failure := services.findStreamFailure(); failure != nil {
+		return fmt.Errorf("the stream cannot continue after applied_batch=%d: %s", failure.appliedBatch, failure.err.Error())
 	}
 	return nil
 }

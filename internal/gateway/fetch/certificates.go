@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,15 +59,18 @@ func (fetcher *Fetcher) FetchCertificate(ctx context.Context, number uint64) (*p
 	return nil, &peer.PrunedError{FirstBatch: firstBatch}
 }
 
-// fetchLinkedCertificate trusts the signature only of the latest member set. The keys of a retired one may have leaked.
+// fetchLinkedCertificate trusts no signature alone: a member set's keys may have leaked, or the network may have forked.
 func (fetcher *Fetcher) fetchLinkedCertificate(ctx context.Context, number uint64) (*protocol.LeaderCertificate, error) {
 	setNumber := fetcher.Chain.FindVerifier(number).MemberSet.Number
 	certificate, err := fetcher.requestCertificate(ctx, number, nil)
-	handover := fetcher.Chain.Node.GetTrustStore().GetHandover(setNumber + 1)
-	if err != nil || handover == nil {
-		return certificate, err
+	if err != nil {
+		return nil, err
 	}
-	expected, err := fetcher.findHeaderHash(ctx, number, setNumber, &handover.Certificate.Header)
+	lastHeader := fetcher.Chain.GetLatest().Header
+	if handover := fetcher.Chain.Node.GetTrustStore().GetHandover(setNumber + 1); handover != nil {
+		lastHeader = &handover.Certificate.Header
+	}
+	expected, err := fetcher.findHeaderHash(ctx, number, setNumber, lastHeader)
 	if err != nil || certificate.Header.ComputeHash() == expected {
 		return certificate, err
 	}
@@ -100,24 +104,23 @@ func (fetcher *Fetcher) findFirstAtNode(ctx context.Context, prunedBatch, endBat
 	return prunedBatch + 1 + uint64(prunedCount), header, err
 }
 
-// findHeaderHash returns the header hash of a pruned batch of the member set with setNumber, which ends at handover. A failed call keeps its progress.
-func (fetcher *Fetcher) findHeaderHash(ctx context.Context, number uint64, setNumber uint32, handover *protocol.Header) (protocol.Hash, error) {
+// findHeaderHash returns the header hash of a batch of the member set with setNumber, whose last known header is lastHeader. A failed call keeps its progress.
+func (fetcher *Fetcher) findHeaderHash(ctx context.Context, number uint64, setNumber uint32, lastHeader *protocol.Header) (protocol.Hash, error) {
 	if err := fetcher.history.lock.Acquire(ctx, 1); err != nil {
 		return protocol.Hash{}, err
 	}
 	defer fetcher.history.lock.Release(1)
 	linked := fetcher.history.bySetNumber[setNumber]
-	if linked == nil || number > linked.lastBatch {
+	if linked == nil || number > linked.lastBatch || number+linkWindowSize < linked.getFirstBatch() {
 		// A certificate from the node only shortens the pass.
-		_, anchor, _ := fetcher.findFirstAtNode(ctx, number, handover.Batch)
-		if ctx.Err() != nil {
+		_, anchor, _ := fetcher.findFirstAtNode(ctx, number, lastHeader.Batch)
+		if anchor = cmp.Or(anchor, lastHeader); ctx.Err() != nil {
 			return protocol.Hash{}, ctx.Err()
-		} else if anchor == nil {
-			anchor = handover
+		} else if linked == nil || number > linked.lastBatch || anchor.Batch < linked.getFirstBatch() {
+			linked = &linkedHashes{lastBatch: anchor.Batch, hashes: []protocol.Hash{anchor.ComputeHash(), anchor.ParentHash}}
+			fetcher.history.bySetNumber[setNumber] = linked
+			fetcher.Logger.Info("linking the peers' certificates to the node's history", "first_batch", number, "last_batch", anchor.Batch)
 		}
-		linked = &linkedHashes{lastBatch: anchor.Batch, hashes: []protocol.Hash{anchor.ComputeHash(), anchor.ParentHash}}
-		fetcher.history.bySetNumber[setNumber] = linked
-		fetcher.Logger.Info("linking the peers' certificates to the node's history", "first_batch", number, "last_batch", anchor.Batch)
 	}
 	for linked.getFirstBatch() > number {
 		if err := fetcher.extendHashes(ctx, linked, min(linkWindowSize, linked.getFirstBatch()-number)); err != nil {

@@ -17,12 +17,8 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-const (
-	// syncTimeout bounds the wait for a disk that has stalled.
-	syncTimeout = 10 * time.Second
-	// maxClientLead is the number of batches by which a client may know a later stream than this gateway's node.
-	maxClientLead = 1200
-)
+// maxClientLead is the number of batches by which a client may know a later stream than this gateway's node.
+const maxClientLead = 1200
 
 func (server *Server) postEntries(response http.ResponseWriter, request *http.Request) error {
 	if request.ContentLength > document.MaxEntriesRequestSize {
@@ -31,7 +27,7 @@ func (server *Server) postEntries(response http.ResponseWriter, request *http.Re
 		return err
 	} else if err := server.checkStarted(); err != nil {
 		return err
-	} else if err := cmp.Or(server.checkCaughtUp(), server.checkQueueDecided()); err != nil {
+	} else if err := cmp.Or(server.checkAcceptsPosts(), server.checkQueueDecided()); err != nil {
 		return err
 	}
 	body := newMeteredBody(http.MaxBytesReader(response, request.Body, document.MaxEntriesRequestSize), server.bodyMemory)
@@ -50,6 +46,14 @@ func (server *Server) postEntries(response http.ResponseWriter, request *http.Re
 		answer.Entries[index] = buildEntryState(posted.Entries[index].Key, &positions[index], queuedStatus)
 	}
 	return writeJSON(response, answer)
+}
+
+// checkAcceptsPosts leaves a failing disk to the queue, which answers retries and finds the end of the failure.
+func (server *Server) checkAcceptsPosts() error {
+	if _, reason := server.explainState(); reason != nil && !errors.Is(reason, queue.ErrNotSynced) {
+		return api.NewProblem(document.ProblemCatchingUp, "%v", reason)
+	}
+	return nil
 }
 
 var errBodyTooLarge = api.NewProblem(document.ProblemRequestTooLarge, "the body exceeds the limit of %d bytes", document.MaxEntriesRequestSize)
@@ -113,7 +117,7 @@ func (server *Server) addEntries(ctx context.Context, body *meteredBody, entries
 }
 
 func (server *Server) queueEntries(ctx context.Context, body *meteredBody, entries []entry.Entry, firstAttemptBatch *uint64) ([]queue.Position, error) {
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	ctx, cancel := context.WithTimeout(ctx, queue.SyncTimeout)
 	defer cancel()
 	startTime := time.Now()
 	positions, err := server.addEntries(ctx, body, entries, firstAttemptBatch)
@@ -131,7 +135,7 @@ func (server *Server) queueEntries(ctx context.Context, body *meteredBody, entri
 func (server *Server) getQueuedStatus() string {
 	if server.GetState() == document.GatewayLeft && !server.Queue.HasMissingEntries() {
 		return document.EntryDropped
-	} else if server.IsFormerMember() {
+	} else if server.IsFormerMember() || !server.HasPassedFence() && server.IsStreamBlocked() {
 		return document.EntryUndecided
 	}
 	return document.EntryPending

@@ -55,7 +55,6 @@ var problemTypes = map[error]document.ProblemType{
 }
 
 var stateProblems = map[string]document.ProblemType{
-	document.GatewayCatchingUp: document.ProblemCatchingUp,
 	document.GatewaySuperseded: document.ProblemSuperseded,
 	document.GatewayLeaving:    document.ProblemMemberLeaving,
 	document.GatewayLeft:       document.ProblemMemberLeaving,
@@ -100,28 +99,24 @@ func (server *Server) checkReady() error {
 	if err := server.checkStarted(); err != nil {
 		return err
 	}
-	if err := server.checkCaughtUp(); err != nil {
-		return err
-	} else if state := server.GetState(); state != document.GatewayReady {
+	if state, reason := server.explainState(); reason != nil {
+		return api.NewProblem(document.ProblemCatchingUp, "%v", reason)
+	} else if state != document.GatewayReady {
 		return api.NewProblem(stateProblems[state], "gateway has state=%s applied_batch=%d, expected %s", state, server.Batches.GetAppliedBatch(), document.GatewayReady)
 	}
 	return nil
 }
 
 // explainState returns the gateway's state, with the reason if that is catching-up.
-func (server *Server) explainState() (state, reason string) {
-	err := server.CheckProgress()
-	if state = server.GetState(); state == document.GatewayCatchingUp && err != nil {
-		reason = err.Error()
+func (server *Server) explainState() (state string, reason error) {
+	for {
+		// The state can change between the two calls.
+		if state = server.GetState(); state != document.GatewayCatchingUp {
+			return state, nil
+		} else if reason = server.CheckProgress(); reason != nil {
+			return state, reason
+		}
 	}
-	return state, reason
-}
-
-func (server *Server) checkCaughtUp() error {
-	if state, reason := server.explainState(); state == document.GatewayCatchingUp {
-		return api.NewProblem(document.ProblemCatchingUp, "%s", reason)
-	}
-	return nil
 }
 
 // checkQueueDecided returns nil once every run of an earlier process is decided. Before that, an old disk may call a final entry pending or unknown.
@@ -232,8 +227,12 @@ func (server *Server) getStatus(response http.ResponseWriter, request *http.Requ
 	// The state comes first, so that a gateway that has caught up never reports an applied batch from before that.
 	state, reason := server.explainState()
 	queued := server.Queue.GetSnapshot()
-	return writeJSON(response, &document.GatewayStatus{
-		State: state, Reason: reason, Member: server.Member, AppliedBatch: server.Batches.GetAppliedBatch(), FirstBatch: server.Batches.GetFirstBatch(),
+	status := &document.GatewayStatus{
+		State: state, Member: server.Member, AppliedBatch: server.Batches.GetAppliedBatch(), FirstBatch: server.Batches.GetFirstBatch(),
 		KeyFloorBatch: queued.KeyFloorBatch, PendingCount: len(queued.Pending), PeerCount: server.Peers.CountPeers(),
-	})
+	}
+	if reason != nil {
+		status.Reason = reason.Error()
+	}
+	return writeJSON(response, status)
 }

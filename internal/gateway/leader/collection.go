@@ -159,8 +159,7 @@ func (collection *collection) abortCollection() {
 func (collection *collection) buildContent(capacity int) []byte {
 	collection.mutex.Lock()
 	defer collection.mutex.Unlock()
-	selected, equalShare := stream.SelectRuns(collection.runs, capacity), capacity/collection.batch.Verifier.GetMemberCount()
-	collection.runs = stream.AddUnsplittableRun(selected, collection.runs, equalShare, collection.batch.Parameters.GetMaxBatchBytes(), rand.IntN)
+	collection.runs = stream.AddUnsplittableRun(stream.SelectRuns(collection.runs, capacity), collection.runs, collection.batch.GetMaxContentSize(), rand.IntN)
 	collection.isClosed = true
 	close(collection.closed)
 	encoded := make([][]byte, len(collection.runs))

@@ -22,6 +22,8 @@ type missingEntries struct {
 	serials []serialRange
 	// serialsByTag has the last acknowledged entry, and the intact ones after the first gap.
 	serialsByTag map[uint64]uint64
+	// hasUnknownEnd is set if the bounds are lost too. The last of serials then stands for any number of entries.
+	hasUnknownEnd bool
 }
 
 // recordDelivery uses that the stream delivers the very entry with tag only after all that preceded it in this queue.
@@ -52,12 +54,16 @@ func (queue *Queue) CheckMissingEntries() error {
 	for _, gap := range queue.missing.serials {
 		missingCount += gap.end - gap.start
 	}
+	countText := fmt.Sprint(missingCount)
+	if queue.missing.hasUnknownEnd {
+		countText = "unknown"
+	}
 	earlier, later := queue.splitAtGap()
 	position := "the last final entry"
 	if len(earlier) > 0 {
 		position = fmt.Sprintf("the pending key=%q", earlier[len(earlier)-1].GetKey())
 	}
-	return fmt.Errorf("%w: missing_count=%d, from the entry after %s; later_pending_count=%d", ErrMissingEntries, missingCount, position, len(later))
+	return fmt.Errorf("%w: missing_count=%s, from the entry after %s; later_pending_count=%d", ErrMissingEntries, countText, position, len(later))
 }
 
 // splitAtGap returns the pending entries before and after the first missing one. The caller holds mutex.
@@ -99,7 +105,10 @@ func (queue *Queue) syncPending(isIdle bool) error {
 			return err
 		}
 	}
-	return queue.syncBounds(isIdle)
+	if err := queue.syncBounds(isIdle); err != nil {
+		return err
+	}
+	return queue.syncLastSegment(isIdle)
 }
 
 // rewritePending appends the entries before the first gap again, and discards the others. Until it has appended all, they keep their

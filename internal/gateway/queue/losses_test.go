@@ -203,3 +203,23 @@ func TestLossOfPendingLogWithItsBoundsIsReported(t *testing.T) {
 	}
 	require.ErrorIs(t, openQueue(t, options).CheckMissingEntries(), queue.ErrMissingEntries)
 }
+
+func TestLossOfBoundsWithLastSegmentIsReportedBeforeAnyDelivery(t *testing.T) {
+	const entryCount = 3
+	for firstLostIndex := range entryCount + 1 {
+		options := queue.Options{Directory: t.TempDir(), SegmentSize: 1}
+		addTaggedEntries(t, openQueue(t, options), entryCount)
+		stopQueue(options.Directory)
+		require.NoError(t, os.Remove(filepath.Join(options.Directory, "acknowledged_serials")))
+		for _, path := range listSegments(t, options, "pending")[firstLostIndex:] {
+			require.NoError(t, errors.Join(os.Remove(path), os.Remove(path+".offsets")))
+		}
+		if firstLostIndex < entryCount {
+			require.ErrorContains(t, openQueue(t, options).CheckMissingEntries(), "missing_count=unknown,")
+			require.NoError(t, openQueue(t, options).DiscardAfterGap(nil))
+		}
+		opened := openQueue(t, options)
+		require.NoError(t, opened.CheckMissingEntries())
+		require.Len(t, opened.GetSnapshot().Pending, firstLostIndex)
+	}
+}

@@ -8,10 +8,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
@@ -74,6 +74,9 @@ type Queue struct {
 	additions          chan *addition
 	// loggedFirstSerial is the firstPendingSerial of the last key record.
 	loggedFirstSerial atomic.Uint64
+	// writeStartedAt is nil while the writer is idle, and writeFailure is nil while its writes succeed.
+	writeStartedAt atomic.Pointer[time.Time]
+	writeFailure   atomic.Pointer[error]
 
 	// writeMutex is held for each write of pendingLog or the bounds.
 	writeMutex sync.Mutex
@@ -81,6 +84,10 @@ type Queue struct {
 	syncedBounds    *serialBounds
 	hasLostPending  bool
 	firstCopySerial uint64
+	// syncedSegment is the number that this process has synced to lastSegmentFileName, or nil.
+	syncedSegment *uint64
+	// failedAppendSize is the size in bytes of the last append of new entries if that has failed, or else 0.
+	failedAppendSize int
 
 	// keyMutex is held for each write of keyLog, and while serial numbers change.
 	keyMutex    sync.Mutex
@@ -121,7 +128,7 @@ func Open(options Options) (queue *Queue, err error) {
 
 func (queue *Queue) openLog(name string, replayRecord func(segmentlog.Record) error) (*segmentlog.Log, error) {
 	log, err := segmentlog.Open(segmentlog.Options{
-		Directory: filepath.Join(queue.options.Directory, name), SegmentSize: queue.options.SegmentSize, FaultHook: queue.options.FaultHook,
+		Directory: queue.getPath(name), SegmentSize: queue.options.SegmentSize, FaultHook: queue.options.FaultHook,
 	})
 	if err != nil {
 		return nil, err

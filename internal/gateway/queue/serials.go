@@ -14,8 +14,12 @@ import (
 	"laketon.example/laketon/internal/storage/segmentlog"
 )
 
-// boundsFileName is outside pending/, so that the loss of that directory shows.
-const boundsFileName = "acknowledged_serials"
+// These files are outside pending/, so that the loss of that directory shows.
+const (
+	boundsFileName = "acknowledged_serials"
+	// lastSegmentFileName has the number of the last segment of pending/, and shows its loss if the bounds are lost too.
+	lastSegmentFileName = "last_pending_segment"
+)
 
 // serialRange holds the serial numbers from start to end-1.
 type serialRange struct{ start, end uint64 }
@@ -62,21 +66,52 @@ func (bounds *serialBounds) Transcode(c *codec.Codec) {
 	c.Uint64(&bounds.firstCopySerial)
 }
 
-func (queue *Queue) getBoundsPath() string {
-	return filepath.Join(queue.options.Directory, boundsFileName)
-}
+func (queue *Queue) getPath(name string) string { return filepath.Join(queue.options.Directory, name) }
 
 // readBounds returns false for a file that is damaged, or absent as in the directory of an earlier release.
 func (queue *Queue) readBounds() (bounds serialBounds, isIntact bool, err error) {
-	stored, err := segmentlog.ReadRecordFile(queue.getBoundsPath())
-	if err == nil {
-		return bounds, true, codec.Decode(stored.Payload, &bounds)
-	} else if !errors.Is(err, recordlog.ErrDamaged) {
-		return bounds, false, err
-	} else if !errors.Is(err, os.ErrNotExist) {
-		queue.reportFailure(fmt.Errorf("read %s: %w", queue.getBoundsPath(), err))
+	stored, isIntact, err := queue.readRecordFile(boundsFileName)
+	if isIntact {
+		err = codec.Decode(stored.Payload, &bounds)
 	}
-	return bounds, false, nil
+	return bounds, isIntact, err
+}
+
+// readRecordFile returns false for a file that is damaged or absent.
+func (queue *Queue) readRecordFile(name string) (stored segmentlog.Record, isIntact bool, err error) {
+	if stored, err = segmentlog.ReadRecordFile(queue.getPath(name)); !errors.Is(err, recordlog.ErrDamaged) {
+		return stored, err == nil, err
+	} else if !errors.Is(err, os.ErrNotExist) {
+		queue.reportFailure(fmt.Errorf("read %s: %w", queue.getPath(name), err))
+	}
+	return stored, false, nil
+}
+
+// hasLostLastSegment reports whether pending/ ends before the segment that lastSegmentFileName names.
+func (queue *Queue) hasLostLastSegment() (bool, error) {
+	expected, isIntact, err := queue.readRecordFile(lastSegmentFileName)
+	actual, exists := queue.pendingLog.FindLastSegment()
+	return isIntact && (!exists || actual < expected.Number), err
+}
+
+// syncLastSegment writes lastSegmentFileName if the segment has changed, or if isIdle and the file differs. The caller holds writeMutex.
+func (queue *Queue) syncLastSegment(isIdle bool) error {
+	number, exists := queue.pendingLog.FindLastSegment()
+	if !exists {
+		return nil
+	} else if synced := queue.syncedSegment; synced != nil && *synced == number {
+		if !isIdle {
+			return nil
+		} else if _, isIntact, _ := queue.readRecordFile(lastSegmentFileName); isIntact {
+			return nil
+		}
+	}
+	queue.syncedSegment = nil
+	err := segmentlog.OverwriteRecordFile(queue.getPath(lastSegmentFileName), segmentlog.Record{Number: number}, queue.options.FaultHook)
+	if err == nil {
+		queue.syncedSegment = &number
+	}
+	return err
 }
 
 // loadPending replays the pending log, and notes the serial numbers that it lacks. last is the last record of the key log.
@@ -126,10 +161,15 @@ func (queue *Queue) loadPending(last *keyRecord) error {
 		skipTo(last.removedSerials[len(last.removedSerials)-1].end)
 	}
 	// No release deletes the last segment, so the key log shows the loss of them all.
-	if skipTo(bounds.serials.end); !hasBounds && (queue.pendingLog.HasLostTail() || !hasRecords && last.firstPendingSerial > 0) {
+	hasLostSegment, err := queue.hasLostLastSegment()
+	if err != nil {
+		return errors.Join(err, queue.pendingLog.Close())
+	}
+	hasUnknownEnd := !hasBounds && (hasLostSegment || queue.pendingLog.HasLostTail() || !hasRecords && last.firstPendingSerial > 0)
+	if skipTo(bounds.serials.end); hasUnknownEnd {
 		skipTo(queue.nextSerial + 1)
 	}
-	queue.missing = missingEntries{serials: subtractRanges(gaps, last.removedSerials), serialsByTag: serialsByTag}
+	queue.missing = missingEntries{serials: subtractRanges(gaps, last.removedSerials), serialsByTag: serialsByTag, hasUnknownEnd: hasUnknownEnd}
 	queue.missing.recordDelivery(queue.delivered.lastTag)
 	return nil
 }
@@ -183,7 +223,7 @@ func (queue *Queue) syncBounds(isIdle bool) error {
 		}
 	}
 	queue.syncedBounds = nil
-	if err := segmentlog.OverwriteRecordFile(queue.getBoundsPath(), segmentlog.Record{Payload: codec.Encode(bounds)}, queue.options.FaultHook); err != nil {
+	if err := segmentlog.OverwriteRecordFile(queue.getPath(boundsFileName), segmentlog.Record{Payload: codec.Encode(bounds)}, queue.options.FaultHook); err != nil {
 		return err
 	}
 	queue.syncedBounds = bounds

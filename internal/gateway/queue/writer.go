@@ -18,7 +18,11 @@ import (
 // maxAdditionCount bounds the calls of AddEntries that wait for the next sync. Further calls get ErrFull.
 const maxAdditionCount = 4096
 
-const checkInterval = time.Second
+const (
+	checkInterval = time.Second
+	// SyncTimeout is the duration after which a write counts as stalled.
+	SyncTimeout = 10 * time.Second
+)
 
 // The refusals of [Queue.AddEntries].
 var (
@@ -69,26 +73,66 @@ func (queue *Queue) RefuseNewKeys(reason error) {
 }
 
 // RunWriter serves AddEntries until ctx ends. Calls that arrive during one sync share the next.
-// Without calls, it checks the pending log and updates its bounds once in each checkInterval.
+// Without calls or after a failure, it checks the pending log and updates its bounds once in each checkInterval.
 func (queue *Queue) RunWriter(ctx context.Context) {
-	for checks := time.NewTimer(0); ; checks.Reset(checkInterval) {
+	for checks := time.NewTimer(0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-checks.C:
-			queue.writeMutex.Lock()
-			if !queue.HasMissingEntries() {
-				queue.reportFailure(queue.syncPending(true))
-			}
-			queue.writeMutex.Unlock()
+			queue.checkPending()
+			checks.Reset(checkInterval)
 		case first := <-queue.additions:
 			additions := []*addition{first}
 			for range len(queue.additions) {
 				additions = append(additions, <-queue.additions)
 			}
-			queue.commitAdditions(additions)
+			if queue.commitAdditions(additions); queue.writeFailure.Load() == nil {
+				checks.Reset(checkInterval)
+			}
 		}
 	}
+}
+
+// checkPending also finds the end of a failure, because no entries may arrive while CheckDisk fails.
+func (queue *Queue) checkPending() {
+	queue.writeMutex.Lock()
+	defer queue.writeMutex.Unlock()
+	if queue.HasMissingEntries() {
+		return
+	}
+	queue.reportFailure(queue.trackWrite(func() error {
+		if queue.failedAppendSize > 0 {
+			if err := queue.pendingLog.ProbeAppend(queue.nextSerial, queue.failedAppendSize); err != nil {
+				return err
+			}
+			queue.failedAppendSize = 0
+		}
+		return queue.syncPending(true)
+	}))
+}
+
+// trackWrite calls write, and records its duration and error for CheckDisk. The caller holds writeMutex.
+func (queue *Queue) trackWrite(write func() error) error {
+	queue.writeStartedAt.Store(new(time.Now()))
+	defer queue.writeStartedAt.Store(nil)
+	err := write()
+	if err != nil {
+		queue.writeFailure.Store(&err)
+	} else if queue.failedAppendSize == 0 {
+		queue.writeFailure.Store(nil)
+	}
+	return err
+}
+
+// CheckDisk returns an error that wraps [ErrNotSynced] while the writes of new entries fail or stall.
+func (queue *Queue) CheckDisk() error {
+	if startedAt := queue.writeStartedAt.Load(); startedAt != nil && time.Since(*startedAt) >= SyncTimeout {
+		return fmt.Errorf("%w: a write has lasted %s, expected under %s", ErrNotSynced, time.Since(*startedAt).Round(time.Second), SyncTimeout)
+	} else if err := queue.writeFailure.Load(); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSynced, *err)
+	}
+	return nil
 }
 
 func (queue *Queue) commitAdditions(additions []*addition) {
@@ -104,7 +148,7 @@ func (queue *Queue) commitAdditions(additions []*addition) {
 			*group = before
 		}
 	}
-	err := queue.writeEntries(group.entries)
+	err := queue.writeEntries(group)
 	for _, added := range additions {
 		added.err = cmp.Or(added.err, err)
 		close(added.done)
@@ -150,18 +194,23 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 	return nil
 }
 
-// writeEntries returns nil once entries and all earlier pending ones are synced, and within the synced bounds.
-func (queue *Queue) writeEntries(entries []entry.Entry) (err error) {
-	if queue.HasMissingEntries() {
-		err = ErrMissingEntries
-	} else if len(entries) > 0 {
-		err = queue.appendEntries(entries, func(added entry.Entry, serial uint64) {
-			queue.addPending(added, serial)
-			queue.lastTag = added.GetTag()
+// writeEntries returns nil once the entries of group and all earlier pending ones are synced, and within the synced bounds.
+func (queue *Queue) writeEntries(group *commitGroup) error {
+	err := ErrMissingEntries
+	if !queue.HasMissingEntries() {
+		err = queue.trackWrite(func() error {
+			if len(group.entries) > 0 {
+				queue.failedAppendSize = group.size
+				if err := queue.appendEntries(group.entries, func(added entry.Entry, serial uint64) {
+					queue.addPending(added, serial)
+					queue.lastTag = added.GetTag()
+				}); err != nil {
+					return err
+				}
+				queue.failedAppendSize = 0
+			}
+			return queue.syncPending(false)
 		})
-	}
-	if err == nil {
-		err = queue.syncPending(false)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSynced, err)

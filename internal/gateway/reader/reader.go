@@ -4,6 +4,7 @@ package reader
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -92,6 +93,17 @@ func (reader *Reader) applyBatches(ctx context.Context) error {
 	}
 }
 
+// retryStep is RetryOperation for a step that the stream needs to continue after appliedBatch.
+func (reader *Reader) retryStep(ctx context.Context, operation core.Operation, appliedBatch uint64, attempt func() error) bool {
+	return reader.RetryOperation(ctx, operation, func() error {
+		err := attempt()
+		if ctx.Err() == nil {
+			reader.RecordStreamFailure(appliedBatch, err)
+		}
+		return err
+	})
+}
+
 // loadBatch waits until a batch is final and fetches it. The result is incomplete if ctx has ended.
 func (reader *Reader) loadBatch(ctx context.Context, number uint64) (final finalBatch) {
 	batch, digest, pruned := reader.waitForSeal(ctx, number)
@@ -99,7 +111,7 @@ func (reader *Reader) loadBatch(ctx context.Context, number uint64) (final final
 		return final
 	}
 	var timeout time.Duration
-	reader.RetryOperation(ctx, core.OperationFetch, func() (err error) {
+	reader.retryStep(ctx, core.OperationFetch, number-1, func() (err error) {
 		// Only an attempt that has timed out suggests a slow link. A longer timeout also lets a silent peer delay the next attempt.
 		startTime := time.Now()
 		timeout = max(timeout, batch.GetRequestTimeout())
@@ -108,15 +120,17 @@ func (reader *Reader) loadBatch(ctx context.Context, number uint64) (final final
 		}
 		if errors.As(err, &final.pruned) {
 			return nil
+		} else if err != nil {
+			return fmt.Errorf("no gateway has supplied the sealed batch=%d of leader=%d: %w", number, batch.Header.Leader, err)
 		}
-		return err
+		return nil
 	})
 	return final
 }
 
 // waitForSeal returns a batch and its final digest. digest is nil if the batch is void, its certificates are pruned, or ctx has ended.
 func (reader *Reader) waitForSeal(ctx context.Context, number uint64) (batch *chain.Batch, digest *protocol.Hash, pruned *peer.PrunedError) {
-	reader.RetryOperation(ctx, core.OperationNode, func() (err error) {
+	reader.retryStep(ctx, core.OperationNode, number-1, func() (err error) {
 		if batch, digest, err = reader.findSeal(ctx, number); errors.As(err, &pruned) {
 			return nil
 		}
@@ -142,7 +156,7 @@ func (reader *Reader) applyBatch(ctx context.Context, final finalBatch) {
 	if outcome.IsInvalid {
 		reader.Logger.Warn("leader sealed an invalid batch", "batch", outcome.Batch, "leader", final.batch.Header.Leader, "violation", final.content.Violation)
 	}
-	reader.RetryOperation(ctx, core.OperationDisk, func() error {
+	reader.retryStep(ctx, core.OperationDisk, outcome.Batch-1, func() error {
 		if err := reader.Queue.ApplyBatch(outcome.Batch, deliveries); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 // After a failure, the next read of the batch causes another attempt.
 func (reader *Reader) RepairBatches(ctx context.Context) {
 	reader.Goroutines.Go(func() { reader.repairLostRanges(ctx) })
+	reader.Goroutines.Go(func() { reader.scrubBatches(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
@@ -19,7 +20,8 @@ const DefaultReplayBatchCount = 1200
 // restoreState continues the stream at a sealed state from a peer. Peers have pruned the batches before firstRetained.
 func (reader *Reader) restoreState(ctx context.Context, firstRetained uint64) error {
 	var state *stream.State
-	if !reader.RetryOperation(ctx, core.OperationRestore, func() (err error) {
+	appliedBatch := reader.Batches.GetAppliedBatch()
+	if !reader.retryStep(ctx, core.OperationRestore, appliedBatch, func() (err error) {
 		state, err = reader.fetchStartState(ctx, firstRetained)
 		if pruned, isPruned := errors.AsType[*peer.PrunedError](err); isPruned {
 			firstRetained = max(firstRetained, pruned.FirstBatch) + 1
@@ -32,7 +34,7 @@ func (reader *Reader) restoreState(ctx context.Context, firstRetained uint64) er
 		return err
 	}
 	previous := reader.Batches.GetState()
-	if !reader.RetryOperation(ctx, core.OperationDisk, func() error { return reader.Batches.ResetState(*state) }) {
+	if !reader.retryStep(ctx, core.OperationDisk, appliedBatch, func() error { return reader.Batches.ResetState(*state) }) {
 		return nil
 	} else if previous != nil {
 		reader.Logger.Error("peers have pruned the next batches, so the stream skips them", "first_skipped_batch", previous.Batch+1,
@@ -66,6 +68,10 @@ func (reader *Reader) fetchStartState(ctx context.Context, firstRetained uint64)
 		return new(stream.NewInitialState(reader.Chain.FindVerifier(target), target)), nil
 	}
 	for number := target + 1; digest == nil; number++ {
+		err := fmt.Errorf("no node or gateway retains what it needs before batch=%d, and no batch from %d on is sealed, so there is no state to skip to", firstRetained, minNumber)
+		if reader.RecordStreamFailure(reader.Batches.GetAppliedBatch(), err); reader.IsStreamBlocked() {
+			reader.ReportFailure(core.OperationRestore, err)
+		}
 		if batch, digest, pruned = reader.waitForSeal(ctx, number); pruned != nil {
 			return nil, pruned
 		} else if ctx.Err() != nil {

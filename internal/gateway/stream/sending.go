@@ -24,6 +24,12 @@ const (
 // ComputeMaxRunSize returns the size limit of a run in a batch of at most maxBatchSize bytes.
 func ComputeMaxRunSize(maxBatchSize int) int { return maxBatchSize / 4 }
 
+// ComputeMaxContentSize returns the size limit of a batch's content. It exceeds maxBatchSize only if
+// an equal share of that is less than a run of the largest entry, which must fit beside the other members' shares.
+func ComputeMaxContentSize(maxBatchSize, memberCount int) int {
+	return maxBatchSize + max(0, entry.RunOverhead+entry.MaxSize-maxBatchSize/memberCount)
+}
+
 // SelectRuns returns the runs that a leader includes: the smallest first, up to capacity bytes.
 // With n members, each run of at most capacity/n is therefore included.
 func SelectRuns(runs []*entry.Run, capacity int) []*entry.Run {
@@ -38,18 +44,14 @@ func SelectRuns(runs []*entry.Run, capacity int) []*entry.Run {
 
 // AddUnsplittableRun returns selected, a result of [SelectRuns], with one of the refused runs that have a single entry, if any.
 // Such a run cannot shrink, so smaller runs could otherwise displace it without end. selectIndex(n) is random and below n.
-// The content stays within maxBatchSize, if necessary without runs above equalShare bytes.
-func AddUnsplittableRun(selected, runs []*entry.Run, equalShare, maxBatchSize int, selectIndex func(int) int) []*entry.Run {
+// The content stays within maxContentSize, a result of [ComputeMaxContentSize], if necessary without runs above an equal share.
+func AddUnsplittableRun(selected, runs []*entry.Run, maxContentSize int, selectIndex func(int) int) []*entry.Run {
 	candidates := slices.DeleteFunc(slices.Clone(runs), func(run *entry.Run) bool { return len(run.Entries) > 1 || slices.Contains(selected, run) })
 	if len(candidates) == 0 {
 		return selected
 	}
 	added := candidates[selectIndex(len(candidates))]
-	retained := SelectRuns(selected, maxBatchSize-len(added.Encoded))
-	if len(retained) < len(selected) && len(selected[len(retained)].Encoded) <= equalShare {
-		return selected
-	}
-	return append(retained, added)
+	return append(SelectRuns(selected, maxContentSize-len(added.Encoded)), added)
 }
 
 // Reply is a leader's answer to a run.

@@ -3,13 +3,13 @@ package stream_test
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/stream"
-	"laketon.example/laketon/internal/lab/knownissue"
 )
 
 const entrySize = 100
@@ -74,12 +74,11 @@ func TestLeaderAddsOneRefusedRunOfSingleEntry(t *testing.T) {
 	small, medium, splittable := entry.NewRun(0, 0, 0, buildEntries(1)), entry.NewRun(1, 0, 0, buildEntries(5)), entry.NewRun(2, 0, 0, buildEntries(9))
 	large := entry.NewRun(3, 0, 0, []entry.Entry{entry.New([entry.SaltSize]byte{}, "k", make([]byte, entry.MaxDataSize))})
 	selected, totalSize := []*entry.Run{small, medium}, len(small.Encoded)+len(medium.Encoded)+len(large.Encoded)
-	addRun := func(equalShare, maxBatchSize int) []*entry.Run {
-		return stream.AddUnsplittableRun(selected, []*entry.Run{splittable, medium, large, small}, equalShare, maxBatchSize, func(int) int { return 0 })
+	addRun := func(maxContentSize int) []*entry.Run {
+		return stream.AddUnsplittableRun(selected, []*entry.Run{splittable, medium, large, small}, maxContentSize, func(int) int { return 0 })
 	}
-	require.Equal(t, []*entry.Run{small, medium, large}, addRun(len(medium.Encoded), totalSize))
-	require.Equal(t, []*entry.Run{small, large}, addRun(len(medium.Encoded)-1, totalSize-1))
-	require.Equal(t, selected, addRun(len(medium.Encoded), totalSize-1), "a run within an equal share must stay")
+	require.Equal(t, []*entry.Run{small, medium, large}, addRun(totalSize))
+	require.Equal(t, []*entry.Run{small, large}, addRun(totalSize-1))
 }
 
 func TestSendWindowRecoversAfterOutageWithinFourRuns(t *testing.T) {
@@ -96,14 +95,16 @@ func TestSendWindowRecoversAfterOutageWithinFourRuns(t *testing.T) {
 	require.Greater(t, len(entries)*entrySize, maxRunSize/10)
 }
 
-func TestKnownIssueFullSharesLeaveNoRoomForLargeEntry(t *testing.T) {
-	const memberCount, maxBatchSize = 300, 1 << 20
-	const equalShare = maxBatchSize / memberCount
-	buildRun := func(dataSize int) *entry.Run {
-		return entry.NewRun(0, 0, 0, []entry.Entry{entry.New([entry.SaltSize]byte{}, "k", make([]byte, dataSize))})
+func TestLargestEntryFitsBesideFullShares(t *testing.T) {
+	const maxBatchSize = 1 << 20
+	buildRun := func(key string, dataSize int) *entry.Run {
+		return entry.NewRun(0, 0, 0, []entry.Entry{entry.New([entry.SaltSize]byte{}, key, make([]byte, dataSize))})
 	}
-	large := buildRun(entry.MaxDataSize)
-	runs := append(slices.Repeat([]*entry.Run{buildRun(equalShare - len(buildRun(0).Encoded))}, memberCount-1), large)
-	included := stream.AddUnsplittableRun(stream.SelectRuns(runs, maxBatchSize), runs, equalShare, maxBatchSize, func(int) int { return 0 })
-	knownissue.RequireReproduced(t, !slices.Contains(included, large))
+	large := buildRun(strings.Repeat("k", entry.MaxKeySize), entry.MaxDataSize)
+	for _, memberCount := range []int{64, 256, 300, 1000} {
+		runs := append(slices.Repeat([]*entry.Run{buildRun("k", maxBatchSize/memberCount-len(buildRun("k", 0).Encoded))}, memberCount-1), large)
+		included := stream.AddUnsplittableRun(stream.SelectRuns(runs, maxBatchSize), runs, stream.ComputeMaxContentSize(maxBatchSize, memberCount), func(int) int { return 0 })
+		require.Len(t, included, memberCount)
+	}
+	require.Equal(t, maxBatchSize, stream.ComputeMaxContentSize(maxBatchSize, 63))
 }

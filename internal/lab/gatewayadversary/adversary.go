@@ -101,7 +101,7 @@ func corruptParity(_ *adversary, proposal *leader.Proposal) {
 }
 
 func exceedBatchSize(_ *adversary, proposal *leader.Proposal) {
-	proposal.SetContent(make([]byte, proposal.Batch.Parameters.GetMaxBatchBytes()+1))
+	proposal.SetContent(make([]byte, proposal.Batch.GetMaxContentSize()+1))
 }
 
 func (a *adversary) replayRuns(proposal *leader.Proposal) {

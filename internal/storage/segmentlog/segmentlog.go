@@ -5,6 +5,7 @@
 package segmentlog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -113,6 +114,19 @@ func (log *Log) AppendRecords(records ...Record) error {
 	return nil
 }
 
+// ProbeAppend returns the error that an append of size bytes with the given number would have, and adds no record.
+func (log *Log) ProbeAppend(number uint64, size int) error {
+	log.writeMutex.Lock()
+	defer log.writeMutex.Unlock()
+	if err := log.prepareSegment(number); err != nil {
+		return err
+	}
+	// After a crash, these bytes are a torn record, because their length field exceeds the file.
+	err := log.writeSynced(log.segments[len(log.segments)-1].path, bytes.Repeat([]byte{0xff}, size))
+	log.isSynced = false
+	return errors.Join(err, log.openLastSegment())
+}
+
 // prepareSegment opens the segment for a record with the given number.
 func (log *Log) prepareSegment(number uint64) error {
 	if err := log.openLastSegment(); err != nil {
@@ -182,6 +196,14 @@ func (log *Log) GetFirstNumber() uint64 {
 		return segments[0].firstNumber
 	}
 	return 0
+}
+
+// FindLastSegment returns the number at which the last segment starts, or false if there is none.
+func (log *Log) FindLastSegment() (firstNumber uint64, exists bool) {
+	if segments := log.getSegments(); len(segments) > 0 {
+		return segments[len(segments)-1].firstNumber, true
+	}
+	return 0, false
 }
 
 // GetMaxNumber returns the highest number that was written, or 0.
