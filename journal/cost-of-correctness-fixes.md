@@ -20,4 +20,16 @@ At ab507afc, [delivery](where-the-time-goes.md) took 27, 30 and 27 ms at p50 and
 
 A POST is slower by [a second sync](bug-gateway-loses-acknowledged-entries.md), so a slow disk doubles it. The host's median CPU time rose by 7%, which is within the range of the runs.
 
-Not timed: a remote signer's further sync for each sealed batch, collectors at several sites, and gateways across regions.
+**A power loss of all 300**, 99 of them with remote signers, commit 9f2b5ad5. The host's CPUs waited 320 to 850 s for their hypervisor in each run, so these figures are noisy.
+
+| | 9f2b5ad5 | a5c6ce3f |
+| --- | --- | --- |
+| seconds until the last member is current | 10.6, 8.9, 8.2 | 8.7, 8.5, 6.7 |
+| peak memory of a node, mean in MB | 55, 54, 55 | 53, 52, 52 |
+| frames in each slot, mean | 168, 153, 163 | 130, 114, 106 |
+
+Every run resumed unaided. The median is 0.3 s later, and the restart sends about 40% more frames. One run of each commit served under 90% before the fault.
+
+**`gateway-regions`** at 31 members, in the same runs: from acknowledgement to stream, p50 786 ms in each run and p99 1,409 to 1,475, against 786 to 819 and 1,475.
+
+Not timed: collectors at several sites. The noise above hides a remote signer's further sync for each sealed batch.
