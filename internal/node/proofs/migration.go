@@ -54,7 +54,7 @@ func (service *Service) migrateFiles(ctx context.Context, paths []string) error 
 		}
 	}
 	if !service.waitForCommit(ctx, machine) {
-		return errors.New("the evidence table failed before its commit")
+		return errUncommitted
 	}
 	for _, path := range migrated {
 		err = errors.Join(err, os.Remove(path))
@@ -65,9 +65,24 @@ func (service *Service) migrateFiles(ctx context.Context, paths []string) error 
 	return err
 }
 
-// migrateStatements passes every statement, also after one of an unknown member set. It waits while the table is backlogged.
+// migrateStatements passes every statement, also after one of an unknown member set.
 func (service *Service) migrateStatements(ctx context.Context, statements []evidencelog.EarlierStatement) error {
 	var unknownErr error
+	err := passBatches(ctx, service, statements, func(machine *evidence.Machine, statement evidencelog.EarlierStatement) {
+		if statement.Received != nil {
+			machine.RestoreReceived(statement.Received)
+		} else if !machine.RestoreRecord(statement.Record) {
+			unknownErr = errUnknownMemberSet
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return unknownErr
+}
+
+// passBatches calls passStatement on the machine's goroutine for each of statements, which come from a file. It waits while the table is backlogged.
+func passBatches[T any](ctx context.Context, service *Service, statements []T, passStatement func(*evidence.Machine, T)) error {
 	for len(statements) > 0 {
 		batch := statements[:min(len(statements), migrationBatchCount)]
 		takenCount, err := callMachine(ctx, service, func(machine *evidence.Machine) int {
@@ -75,11 +90,7 @@ func (service *Service) migrateStatements(ctx context.Context, statements []evid
 				return 0
 			}
 			for _, statement := range batch {
-				if statement.Received != nil {
-					machine.RestoreReceived(statement.Received)
-				} else if !machine.RestoreRecord(statement.Record) {
-					unknownErr = errUnknownMemberSet
-				}
+				passStatement(machine, statement)
 			}
 			return len(batch)
 		})
@@ -88,5 +99,5 @@ func (service *Service) migrateStatements(ctx context.Context, statements []evid
 		}
 		statements = statements[takenCount:]
 	}
-	return unknownErr
+	return nil
 }

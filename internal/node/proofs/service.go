@@ -58,7 +58,7 @@ type Config struct {
 	StateFiles                 *statefile.Monitor
 	// MaxTableSize is evidence_max_bytes.
 	MaxTableSize int64
-	// FaultHook, unless nil, precedes each write and sync of statements, which its error fails.
+	// FaultHook, unless nil, precedes each read, write and sync of statements, which its error fails.
 	FaultHook diskfault.Hook
 
 	// IsForked reports whether the engine has halted on a fork.
@@ -104,7 +104,9 @@ type Service struct {
 	inbox    inbox
 	verified recentCertificates
 	received *receivedWriter
-	writer   *findingsWriter
+	// replayFailed wakes runRereads.
+	replayFailed chan struct{}
+	writer       *findingsWriter
 	// A pass after wake waits for gate and for its share of the time. One after urgentWake does not.
 	wake, urgentWake chan struct{}
 	gate             roundGate
@@ -133,7 +135,7 @@ func New(config Config) (*Service, error) {
 	}
 	service := &Service{
 		config: config, received: received, writer: newFindingsWriter(&config, urgentWake),
-		wake: make(chan struct{}, 1), urgentWake: urgentWake, expiry: make(chan struct{}, 1),
+		wake: make(chan struct{}, 1), urgentWake: urgentWake, expiry: make(chan struct{}, 1), replayFailed: make(chan struct{}, 1),
 		inbox:   inbox{openRequestCounts: make(map[protocol.MemberID]int), reads: readControl{admission: config.Admission, waitingCounts: make(map[protocol.MemberID]int)}},
 		waiting: waitingInput{throttledSizes: make(map[protocol.MemberID]int)}, nextWarningAt: make(map[senderWarning]time.Duration),
 		commits: committer{results: make(chan error, 1), repairs: make(chan error, 1), failures: failureLog{logger: config.Logger, message: "evidence write failed; this node keeps it in memory"}},
@@ -157,6 +159,7 @@ func (service *Service) RunTasks(ctx context.Context) {
 	tasks.Go(func() { service.writer.runSaves(ctx) })
 	tasks.Go(func() { service.uploader.runTransfers(ctx) })
 	tasks.Go(func() { service.runMigration(ctx) })
+	tasks.Go(func() { service.runRereads(ctx) })
 	service.runMachine(ctx)
 }
 

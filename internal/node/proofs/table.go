@@ -22,6 +22,8 @@ const tableFileName = "table"
 // A commit is postponed for up to maxCommitInterval while the log of received statements has all input, and the changes are below minCommitSize bytes.
 const maxCommitInterval, minCommitSize = 30 * time.Second, 64 << 10
 
+var errUncommitted = errors.New("the evidence table failed before its commit")
+
 // committer holds the state of the table's commits. It belongs to runMachine.
 type committer struct {
 	// running is nil unless a commit is being written. Its result arrives on results.
@@ -74,14 +76,15 @@ func (service *Service) restoreStatements() {
 	service.isRestored, service.unhandledSequence = true, 0
 	var commitErr error
 	service.machine.RestoreTable()
-	err := evidencelog.ReadReceived(service.config.DataDirectory, func(received evidencelog.Received) {
+	err := service.received.log.ReplayEntries(func(received evidencelog.Received) {
 		service.machine.RestoreMessage(service.config.Clock.ReadMonotonic(), received.From, received.Message.Body)
 		if commitErr == nil && service.table.IsBacklogged() {
 			commitErr = service.commitNow()
 		}
 	})
 	if err != nil {
-		service.config.Logger.Warn("some received statements are unreadable", "error", err)
+		service.config.Logger.Warn("some received statements are unreadable; this node keeps their files and retries", "error", err)
+		channels.SendSignal(service.replayFailed)
 	}
 }
 

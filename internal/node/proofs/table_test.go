@@ -84,7 +84,9 @@ func sendVote(service *Service, network *testnet.Network, voteType protocol.Stat
 }
 
 func countReceived(t *testing.T, dataDirectory string) (count int) {
-	require.NoError(t, evidencelog.ReadReceived(dataDirectory, func(evidencelog.Received) { count++ }))
+	log, err := evidencelog.OpenReceivedLog(dataDirectory, nil, nil)
+	require.NoError(t, err)
+	require.NoError(t, log.ReplayEntries(func(evidencelog.Received) { count++ }))
 	return count
 }
 
@@ -103,6 +105,36 @@ func TestKillBeforePassLosesNoStatement(t *testing.T) {
 	sendVote(service, network, protocol.TypeCommit, 1)
 	waitUntil(t, func() bool { return countReceived(t, service.config.DataDirectory) == 1 })
 	requireProofAfterKill(t, service, network)
+}
+
+func TestUnreadableLogSurvivesCommitsAndRestartsUntilItIsRead(t *testing.T) {
+	t.Parallel()
+	killed, network := newIdleService(t)
+	sendVote(killed, network, protocol.TypeCommit, 1)
+	require.NoError(t, killed.received.writeQueued())
+	config := buildConfig(t, network.Trust)
+	require.NoError(t, os.CopyFS(config.DataDirectory, os.DirFS(killed.config.DataDirectory)))
+	var isReadable atomic.Bool
+	var failureCount atomic.Int64
+	config.FaultHook = func(operation diskfault.Operation, _ string) error {
+		if operation != diskfault.OperationRead || isReadable.Load() {
+			return nil
+		}
+		failureCount.Add(1)
+		return syscall.EIO
+	}
+	stopped, err := New(config)
+	require.NoError(t, err)
+	stopped.restoreStatements()
+	sendVote(stopped, network, protocol.TypeSkip, 1)
+	require.NoError(t, stopped.Close())
+	require.Equal(t, 1, countReceived(t, config.DataDirectory), "only the unread segment is left")
+
+	service := startService(t, config)
+	waitUntil(t, func() bool { return failureCount.Load() > 2 })
+	require.False(t, config.Accused.IsAccused(3))
+	isReadable.Store(true)
+	waitUntil(t, func() bool { return config.Accused.IsAccused(3) && len(service.received.log.ListUnread()) == 0 })
 }
 
 // closeServiceAfterVote returns a service that received one commit vote and then shut down cleanly.

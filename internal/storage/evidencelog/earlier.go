@@ -69,7 +69,8 @@ func WriteEarlierFile(dataDirectory string, records []evidence.Record) error {
 }
 
 func readEarlierSegment[T any, P codec.Pointer[T]](path string, visit func([]EarlierStatement) error, wrapEntry func(*T) EarlierStatement) error {
-	entries, err := readSegment[T, P](path)
+	data, err := os.ReadFile(path)
+	entries := decodeSegment[T, P](path, data)
 	statements := make([]EarlierStatement, len(entries))
 	for index := range entries {
 		statements[index] = wrapEntry(&entries[index])

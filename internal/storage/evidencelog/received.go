@@ -12,8 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
-	"time"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
@@ -33,8 +31,6 @@ const (
 	preallocationSize = 32 << 10
 	// maxSegmentCount bounds the log while the table cannot commit.
 	maxSegmentCount = 32
-	// readRetryTimeout limits the retries of all segments' reads together, because the reader compares no statement meanwhile.
-	readRetryTimeout, readRetryInterval = 10 * time.Second, 500 * time.Millisecond
 )
 
 // ErrLogFull reports a [ReceivedLog] that takes no entries before some are released.
@@ -58,12 +54,16 @@ type segment struct {
 	lastSequence uint64
 }
 
-// ReceivedLog holds the received messages until the evidence table has committed them. It is not safe for concurrent use.
+// ReceivedLog holds the received messages until the evidence table has committed them. Only one goroutine may write it.
 // A process appends only to segments that it has created, so a torn entry is always the last of its file.
 type ReceivedLog struct {
 	directory string
 	faultHook diskfault.Hook
-	segments  []segment
+	// segmentMutex guards isUnread, and the writer's changes of segments.
+	segmentMutex sync.Mutex
+	segments     []segment
+	// isUnread holds the paths of the segments that a replay could not read. They stay on disk when they leave segments.
+	isUnread map[string]bool
 	// file is nil, or the last segment.
 	file *os.File
 	key  checksumKey
@@ -95,12 +95,11 @@ func listSegments(directory, prefix string) (paths []string, nextNumber uint64, 
 	return paths, nextNumber, err
 }
 
-// readSegment returns the intact entries at path. Without a key, it stops at the first damaged one.
-func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error) {
+// decodeSegment returns the intact entries in data, the content of path. Without a key, it stops at the first damaged one.
+func decodeSegment[T any, P codec.Pointer[T]](path string, data []byte) (entries []T) {
 	_, keyText, _ := strings.Cut(filepath.Base(path), keySeparator)
 	parsed, _ := strconv.ParseUint(keyText, 16, 32) // The name of an earlier release's segment yields noKey.
 	key := checksumKey(parsed)
-	data, err := os.ReadFile(path)
 	for len(data) > 0 {
 		var entry T
 		rest, damage := key.decodeEntry(data, P(&entry))
@@ -111,7 +110,7 @@ func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error
 		}
 		data = rest
 	}
-	return entries, err
+	return entries
 }
 
 // findNextEntry returns the next offset in data at which an entry may begin, or its length. The length of the first may be damaged too.
@@ -124,43 +123,15 @@ func findNextEntry(data []byte) int {
 	return len(data)
 }
 
-// OpenReceivedLog creates no file. faultHook precedes each write and sync, which its error fails.
+// OpenReceivedLog creates no file. faultHook precedes each read, write and sync, which its error fails.
 func OpenReceivedLog(dataDirectory string, monitor *statefile.Monitor, faultHook diskfault.Hook) (*ReceivedLog, error) {
-	log := &ReceivedLog{directory: filepath.Join(dataDirectory, DirectoryName), monitor: monitor, faultHook: faultHook, isSynced: true}
+	log := &ReceivedLog{directory: filepath.Join(dataDirectory, DirectoryName), monitor: monitor, faultHook: faultHook, isSynced: true, isUnread: make(map[string]bool)}
 	paths, nextNumber, err := listSegments(log.directory, receivedPrefix)
 	for _, path := range paths {
 		log.segments = append(log.segments, segment{path: path})
 	}
 	log.nextNumber = nextNumber
 	return log, err
-}
-
-// ReadReceived passes the entries of the log in dataDirectory to visit, oldest first. It may run beside the log's writer.
-// It omits the damaged entries, and the rest of a segment whose read still fails after readRetryTimeout.
-func ReadReceived(dataDirectory string, visit func(Received)) error {
-	return replaySegments(dataDirectory, readSegment[Received], visit)
-}
-
-func replaySegments(dataDirectory string, readEntries func(path string) ([]Received, error), visit func(Received)) error {
-	paths, _, err := listSegments(filepath.Join(dataDirectory, DirectoryName), receivedPrefix)
-	remainingTime := readRetryTimeout
-	for _, path := range paths {
-		entries, readErr := readEntries(path)
-		for errors.Is(readErr, syscall.EIO) && remainingTime > 0 {
-			begunAt := time.Now()
-			time.Sleep(readRetryInterval)
-			var reread []Received
-			if reread, readErr = readEntries(path); len(reread) > len(entries) {
-				entries = reread
-			}
-			remainingTime -= time.Since(begunAt)
-		}
-		for _, entry := range entries {
-			visit(entry)
-		}
-		err = errors.Join(err, readErr)
-	}
-	return err
 }
 
 func (log *ReceivedLog) startSegment() (err error) {
@@ -176,7 +147,9 @@ func (log *ReceivedLog) startSegment() (err error) {
 	if log.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return err
 	}
+	log.segmentMutex.Lock()
 	log.segments, log.fileSize, log.allocatedSize, log.isNameSynced = append(log.segments, segment{path: path}), 0, 0, false
+	log.segmentMutex.Unlock()
 	log.watchMutex.Lock()
 	defer log.watchMutex.Unlock()
 	log.watched, log.isSegmentLost = log.monitor.WatchFile(path, &log.watchMutex, func() error {
@@ -204,6 +177,8 @@ func (log *ReceivedLog) AppendEntries(entries []Received, lastSequence uint64) e
 	if err := log.writeBytes(encoded); err != nil {
 		return err
 	}
+	log.segmentMutex.Lock()
+	defer log.segmentMutex.Unlock()
 	log.segments[len(log.segments)-1].lastSequence, log.fileSize, log.isSynced = lastSequence, log.fileSize+int64(len(encoded)), false
 	return nil
 }
@@ -261,11 +236,15 @@ func (log *ReceivedLog) checkSegment(hasGrown bool) error {
 	return nil
 }
 
-// ReleaseEntries deletes the closed segments of earlier processes, and those without an entry after sequence.
+// ReleaseEntries deletes the closed segments of earlier processes, and those without an entry after sequence, unless they are unread.
 func (log *ReceivedLog) ReleaseEntries(sequence uint64) error {
+	log.segmentMutex.Lock()
+	defer log.segmentMutex.Unlock()
 	for len(log.segments) > 0 && log.segments[0].lastSequence <= sequence && (log.file == nil || len(log.segments) > 1) {
-		if err := os.RemoveAll(log.segments[0].path); err != nil {
-			return err
+		if path := log.segments[0].path; !log.isUnread[path] {
+			if err := os.RemoveAll(path); err != nil {
+				return err
+			}
 		}
 		log.segments = log.segments[1:]
 	}

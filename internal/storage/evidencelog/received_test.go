@@ -7,13 +7,10 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
@@ -36,7 +33,7 @@ func openLog(t *testing.T, directory string) *ReceivedLog {
 }
 
 func readReceived(t *testing.T, directory string) (entries []Received) {
-	require.NoError(t, ReadReceived(directory, func(entry Received) { entries = append(entries, entry) }))
+	require.NoError(t, openLog(t, directory).ReplayEntries(func(entry Received) { entries = append(entries, entry) }))
 	return entries
 }
 
@@ -133,30 +130,36 @@ func TestTornMessageYieldsNoEntryThatItsSenderEmbedded(t *testing.T) {
 	require.Len(t, readReceived(t, directory), 1, "an earlier release's segment has no key")
 }
 
-// isReplayedAfterOutage reports whether a replay yields the entry of a segment whose reads fail for outageDuration.
-func isReplayedAfterOutage(t *testing.T, outageDuration time.Duration) (isReplayed bool) {
-	directory := t.TempDir()
-	require.NoError(t, os.Mkdir(filepath.Join(directory, DirectoryName), 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, DirectoryName, receivedPrefix+"0000000001"), nil, 0o600))
-	synctest.Test(t, func(t *testing.T) {
-		begunAt := time.Now()
-		err := replaySegments(directory, func(string) ([]Received, error) {
-			if time.Since(begunAt) < outageDuration {
-				return nil, syscall.EIO
-			}
-			return buildReceived(1), nil
-		}, func(Received) { isReplayed = true })
-		require.Equal(t, isReplayed, err == nil)
-		require.LessOrEqual(t, time.Since(begunAt), readRetryTimeout)
-	})
-	return isReplayed
+func TestUnreadSegmentsStayOnDiskAndLeaveTheLogItsRoom(t *testing.T) {
+	directory, entries := t.TempDir(), buildReceived(maxSegmentCount)
+	for index := range entries {
+		require.NoError(t, openLog(t, directory).AppendEntries(entries[index:index+1], 1))
+	}
+	log := openLog(t, directory)
+	log.faultHook = func(diskfault.Operation, string) error { return syscall.EIO }
+	require.ErrorIs(t, log.ReplayEntries(func(Received) { t.Error("replayed an unreadable entry") }), syscall.EIO)
+	log.faultHook = nil
+	require.NoError(t, log.ReleaseEntries(0))
+	require.Equal(t, entries, readReceived(t, directory))
+	require.NoError(t, log.AppendEntries(entries[:1], 1))
+	for _, path := range log.ListUnread() {
+		require.NoError(t, log.ReleaseUnread(path))
+	}
+	require.Equal(t, entries[:1], readReceived(t, directory))
 }
 
-func TestReplayOutlastsBriefReadErrors(t *testing.T) {
-	require.True(t, isReplayedAfterOutage(t, readRetryTimeout))
-}
-
-// Expected failure: the next commit of the table deletes a segment that the replay could not read.
-func TestKnownIssueLongReadErrorsLoseReceivedLog(t *testing.T) {
-	knownissue.RequireReproduced(t, !isReplayedAfterOutage(t, 2*readRetryTimeout))
+func TestRereadLosesOnlyTheEntriesOfAnUnreadablePage(t *testing.T) {
+	directory, entries := t.TempDir(), buildReceived(200)
+	log := openLog(t, directory)
+	require.NoError(t, log.AppendEntries(entries, 1))
+	entrySize, readCount := int(log.fileSize)/len(entries), 0
+	log.faultHook = func(diskfault.Operation, string) error {
+		if readCount++; readCount == 2 {
+			return syscall.EIO
+		}
+		return nil
+	}
+	reread, err := log.RereadSegment(log.file.Name())
+	require.ErrorIs(t, err, syscall.EIO)
+	require.Equal(t, slices.Concat(entries[:pageSize/entrySize], entries[(2*pageSize+entrySize-1)/entrySize:]), reread)
 }
