@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/node/failover"
+	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/node/signing"
 	"laketon.example/laketon/internal/signer/remote"
 )
@@ -45,6 +47,8 @@ const (
 	signerKeysFileName = "signer-keys"
 	// A former member's node waits for its signer for leaverSignerTimeout, and then looks for it at that interval.
 	leaverSignerTimeout = 2 * time.Second
+	// maxRemovalQueryInterval limits the backoff of a node that waits for its signer, and asks its peers whether its member was removed.
+	maxRemovalQueryInterval = 8 * time.Second
 )
 
 // errSignerReturned ends a node that has started without its signer, whose keys may have changed since.
@@ -53,8 +57,12 @@ var errSignerReturned = errors.New("the signer has returned")
 // awaitSignerKeys lets only the node of a former member start without its signer. That opens no link, and may hold the only half of a conflict.
 func (n *node) awaitSignerKeys(ctx context.Context) error {
 	client, path := n.signerClient, filepath.Join(n.config.DataDirectory, signerKeysFileName)
-	timeout := time.NewTimer(leaverSignerTimeout)
-	defer timeout.Stop()
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	queryContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	removed := make(chan []*remote.Identity, 1)
+	queries.Go(func() { n.watchRemoval(queryContext, path, removed) })
 	for {
 		if identities, err := client.ListIdentities(); err == nil {
 			if err := n.stateFiles.WriteUnsyncedFile(path, remote.EncodeIdentities(identities), 0o600); err != nil {
@@ -68,14 +76,32 @@ func (n *node) awaitSignerKeys(ctx context.Context) error {
 		case <-ctx.Done():
 			return errStopped
 		case <-client.Changed:
-		case <-timeout.C:
-			stored, err := os.ReadFile(path)
-			n.identity.UseRemoteKeys(func() ([]*remote.Identity, error) { return client.DecodeIdentities(stored) })
-			if err == nil && n.identity.LoadKeys() == nil && n.identity.HasLeft() {
-				n.logger.Warn("the signer is unreachable; this former member's node starts without it, and uploads its evidence unsigned")
-				go n.restartWithSigner(ctx)
-				return nil
-			}
+		case stored := <-removed:
+			n.logger.Warn("the signer is unreachable; this former member's node starts without it, and uploads its evidence unsigned")
+			go n.restartWithSigner(ctx)
+			n.identity.UseRemoteKeys(func() ([]*remote.Identity, error) { return stored, nil })
+			return n.identity.LoadKeys()
+		}
+	}
+}
+
+// watchRemoval sends the keys at path to removed once their member has left, which the node may have to learn from its peers.
+func (n *node) watchRemoval(ctx context.Context, path string, removed chan<- []*remote.Identity) {
+	var stored []*remote.Identity
+	membersConfig := n.buildMembersConfig(nil, nil)
+	former := members.NewIdentity(n.config, n.trust)
+	membersConfig.Identity = former
+	former.UseRemoteKeys(func() ([]*remote.Identity, error) {
+		encoded, err := os.ReadFile(path)
+		if err == nil {
+			stored, err = n.signerClient.DecodeIdentities(encoded)
+		}
+		return stored, err
+	})
+	for delay := leaverSignerTimeout; channels.WaitForDelay(ctx, delay); delay = backoff.DoubleDelay(delay, 0, maxRemovalQueryInterval) {
+		if former.LoadKeys() == nil && (former.HasLeft() || members.FetchRemoval(ctx, membersConfig) == nil) {
+			removed <- stored
+			return
 		}
 	}
 }

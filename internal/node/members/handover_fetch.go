@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
@@ -37,10 +38,7 @@ type handoverSource struct {
 // handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. It precedes RunManager and every link.
 func (service *Service) FetchHandovers(ctx context.Context) error {
 	defer service.lockManager()()
-	var sources []*handoverSource
-	for _, address := range service.manager.SampleAddresses(fetchSourceCount) {
-		sources = append(sources, &handoverSource{address: address, setNumber: service.trust.GetLatestVerifier().MemberSet.Number})
-	}
+	sources := sampleSources(service.manager, service.trust)
 	if err := service.trust.AddAtomically(func(staged *protocol.TrustStore) error { return fetchPages(ctx, staged, slices.Clone(sources)) }); err != nil {
 		return fmt.Errorf("%w; one of the two is forged with retired keys, so this node does not start: run `laketon import` with only nodes that you trust, then start it again", err)
 	}
@@ -51,6 +49,13 @@ func (service *Service) FetchHandovers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func sampleSources(manager *membership.Manager, trust *protocol.TrustStore) (sources []*handoverSource) {
+	for _, address := range manager.SampleAddresses(fetchSourceCount) {
+		sources = append(sources, &handoverSource{address: address, setNumber: trust.GetLatestVerifier().MemberSet.Number})
+	}
+	return sources
 }
 
 // fetchPages adds the valid handovers of sources to trust. It fails only on a conflict.

@@ -215,10 +215,12 @@ func (own *Identity) FindMember() error {
 }
 
 // HasLeft reports whether the loaded keys are those of a member that the latest member set lacks.
-func (own *Identity) HasLeft() bool {
-	found := NewIdentity(own.config, own.trust)
+func (own *Identity) HasLeft() bool { return own.hasLeftIn(own.trust) }
+
+func (own *Identity) hasLeftIn(trust *protocol.TrustStore) bool {
+	found := NewIdentity(own.config, trust)
 	found.generations.Store(own.generations.Load())
-	return found.findSelfInTrustStore(0) && own.trust.GetLatestVerifier().MemberSet.FindMember(found.ID) == nil
+	return found.findSelfInTrustStore(0) && trust.GetLatestVerifier().MemberSet.FindMember(found.ID) == nil
 }
 
 func (own *Identity) GetNewestKeys() Keys {

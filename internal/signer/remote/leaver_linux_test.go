@@ -14,6 +14,15 @@ import (
 
 func TestLeaverUploadsEvidenceWhileItsSignerIsOff(t *testing.T) {
 	t.Parallel()
+	requireUploadWithoutSigner(t, true)
+}
+
+func TestLeaverThatMissedItsRemovalUploadsEvidenceWhileItsSignerIsOff(t *testing.T) {
+	t.Parallel()
+	requireUploadWithoutSigner(t, false)
+}
+
+func requireUploadWithoutSigner(t *testing.T, runsAtRemoval bool) {
 	const leaver = 4
 	f := &fixture{nodetest.CreateCluster(t, 5, nodetest.GetParameters()), t}
 	signVotes := func(voteType protocol.StatementType) *protocol.SignedStatement {
@@ -23,9 +32,15 @@ func TestLeaverUploadsEvidenceWhileItsSignerIsOff(t *testing.T) {
 	proof := evidence.Proof{Evidence: protocol.NewEvidence(signVotes(protocol.TypeCommit), signVotes(protocol.TypeSkip)), Accused: []protocol.MemberID{accusedID}}
 	signer := f.createSigner(leaver).startProcess()
 	f.StartAll()
+	if !runsAtRemoval {
+		f.WaitForProgress(leaver, 1)
+		f.StopMember(leaver)
+	}
 	f.submitChange(protocol.Change{Leaving: []protocol.MemberID{f.Members[leaver].ID}})
-	f.waitForReason(leaver, "not_a_member")
-	f.StopMember(leaver)
+	if runsAtRemoval {
+		f.waitForReason(leaver, "not_a_member")
+		f.StopMember(leaver)
+	}
 	signer.stopProcess()
 
 	require.NoError(t, evidencelog.SaveFindings(nil, f.Members[leaver].Config.DataDirectory, evidencelog.Findings{Proofs: []evidence.Proof{proof}}))
