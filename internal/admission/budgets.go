@@ -86,6 +86,8 @@ type budgets struct {
 	ordinaryFrames                           [classResponse]*Quota
 	ordinaryDatagrams, excessDatagrams       *Quota
 	excessFrames, restrictedFrames, batches  *Quota
+	// restrictedPeaks holds each restricted member to ordinaryRate, so that none keeps its links by taking the pool of restrictedFrames.
+	restrictedPeaks *Quota
 	// The directions are separate, so that replayed preambles cannot prevent a dial.
 	inboundHandshakes, outboundHandshakes *Quota
 }
@@ -102,7 +104,7 @@ func newBudgets(period time.Duration, memberCount int) *budgets {
 		period: period, memberCount: memberCount, votingFlood: newShare(floodRate, votingFloodBurstSeconds*floodRate),
 		ordinaryDatagrams: newQuota(ordinaryRate, pooledOrdinaryRate),
 		excessFrames:      newShare(excessRate.PerSecond, float64(excessRate.Burst)), excessDatagrams: newShare(excessRate.PerSecond, float64(excessRate.Burst)),
-		restrictedFrames: newQuota(restrictedRate, pooledRestrictedRate), batches: newQuota(batchRate, Rate{}),
+		restrictedFrames: newQuota(restrictedRate, pooledRestrictedRate), restrictedPeaks: newQuota(ordinaryRate, Rate{}), batches: newQuota(batchRate, Rate{}),
 		inboundHandshakes: newQuota(inboundHandshakeRate, Rate{}), outboundHandshakes: newQuota(outboundHandshakeRate, Rate{}),
 	}
 	ordinaryBulk := newQuota(ordinaryBulkRate, pooledOrdinaryRate)

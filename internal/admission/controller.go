@@ -103,7 +103,7 @@ func (c *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, clas
 	if role == roleCollector || class == classResponse {
 		return c.computePause(delay)
 	}
-	if role == roleRestricted && !b.restrictedFrames.AdmitCost(now, from, 1) {
+	if role == roleRestricted && (!b.restrictedPeaks.AdmitCost(now, from, 1) || !b.restrictedFrames.AdmitCost(now, from, 1)) {
 		c.roles.expelRestricted(now, from)
 	}
 	// The excess is read in batches, because a wake-up costs more than its frame. It expels nobody, because it may be a refetch of history.

@@ -103,6 +103,7 @@ func sendFromAccused(controller *Controller, collector protocol.MemberID, accuse
 func TestExpelAccusedMembersThatSendMoreThanFollowingTakes(t *testing.T) {
 	require.Empty(t, sendFromAccused(newOrdinaryController(1000), collectorID, 333, 4*time.Second), "within the share")
 	require.Empty(t, sendFromAccused(newOrdinaryController(1000), collectorID, 4, testPeriod/2), "within the pool")
+	require.Len(t, sendFromAccused(newOrdinaryController(1000), collectorID, 1, testPeriod/4), 1, "within the pool, but above an honest member's rate")
 	require.Empty(t, sendFromAccused(newOrdinaryController(1000), selfID, 333, testPeriod/4), "votes for a collector")
 	controller := newOrdinaryController(1000)
 	require.Greater(t, len(sendFromAccused(controller, collectorID, 333, testPeriod)), 300)

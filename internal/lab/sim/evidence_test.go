@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -81,33 +79,20 @@ func measureEquivocatorLinks(t *testing.T, seed uint64) (s *Simulation, linkCoun
 	return s, linkCounts
 }
 
-func TestKnownIssueProvedEquivocatorKeepsHalfOfItsLinks(t *testing.T) {
-	t.Parallel()
-	// About three runs in four have such an equivocator.
-	const maxSeed = 10
-	keepsHalf := false
-	for seed := uint64(1); seed <= maxSeed && !keepsHalf; seed++ {
-		s, linkCounts := measureEquivocatorLinks(t, seed)
-		keepsHalf = slices.Max(linkCounts) >= (s.scenario.MemberCount-s.scenario.LiarCount)/2
-	}
-	knownissue.RequireReproduced(t, keepsHalf)
-}
-
 func TestProvedEquivocatorsLoseMostLinksAndStillFollowTheChain(t *testing.T) {
 	t.Parallel()
 	s, linkCounts := measureEquivocatorLinks(t, 1)
 	scenario, totalLinkCount := s.scenario, 0
-	// An equivocator keeps 45 of 108 links on average, with a standard deviation of 7.
 	for _, linkCount := range linkCounts {
 		totalLinkCount += linkCount
-		require.Less(t, linkCount, 45+4*7)
+		require.Less(t, linkCount, (scenario.MemberCount-scenario.LiarCount)/2)
 	}
 	require.Less(t, totalLinkCount, 50*scenario.LiarCount)
-	// A node's pool of restricted frames admits any two of them. Only collectors keep more.
-	const unrestrictedLinkCount, pooledLiarCount, maxCollectorCount = 32, 2, 18
+	// Only collectors keep one that they have not exempted.
+	const unrestrictedLinkCount, maxCollectorCount = 32, 18
 	exceeding := s.listMembers(func(m *member) bool {
 		p := m.processes[0]
-		return !m.isLiar && pooledLiarCount < len(s.listMembers(func(peer *member) bool {
+		return !m.isLiar && 0 < len(s.listMembers(func(peer *member) bool {
 			return peer.isLiar && !p.hasExpelled(peer.id) && p.evidence.newExemptionRandom(peer.id).IntN(scenario.MemberCount) >= unrestrictedLinkCount
 		}))
 	})
