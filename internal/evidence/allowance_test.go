@@ -9,6 +9,8 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -128,8 +130,25 @@ func hideAmongForgeries(t *testing.T, laterCount int) *cluster {
 
 func TestValidSumAmongManyForgedOnesOfItsRoundIsProved(t *testing.T) {
 	c := hideAmongForgeries(t, 100)
-	c.runFor(proofTimeout)
-	require.True(t, c.nodes[0].accused[0])
+	require.Less(t, c.nodes[0].CountActiveRecords(), 25)
+	c.requireProofs(c.faultyMembers)
+}
+
+func TestForgedSumsOfOneRoundAreDeletedWithoutAConviction(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	node := c.nodes[0]
+	for variant := range uint64(100) {
+		forged := c.signCurrentRound(protocol.TypePrepare, 0)
+		forged.HeaderHash = buildHash(variant)
+		relaySum(forged, node)
+		require.Less(t, node.CountActiveRecords(), 25)
+	}
+	c.runFor(2 * time.Second)
+	c.requireProofs(nil)
+	require.Less(t, node.GetStatistics().RecordCount, 25)
+	relaySum(c.signCurrentRound(protocol.TypeCommit, 0), node)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes[1])
+	c.requireProofs(c.faultyMembers)
 }
 
 func TestValidSumAmongManyForgedOnesOfItsRoundSurvivesRestarts(t *testing.T) {
@@ -171,7 +190,24 @@ func TestSumsOverADayOldMakeRoomForAnyYoungerHalf(t *testing.T) {
 	c.requireProofs([]int{0})
 }
 
-// Expected failure: the votes of each new round are no flood, because an honest member sends them too.
+// The other senders' entries are no sums, and fill the table.
+func TestEntriesOverADayOldMakeRoomDownToHalfOfTheirQuota(t *testing.T) {
+	for excessCount, expected := range []bool{true, false} {
+		c := newModelCluster(t, 4, 3)
+		node := c.nodes[0]
+		senderQuota := c.fillOtherQuotas(node)
+		c.clockOffset = protocol.RetentionTime
+		c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
+		c.sendDistantVotes(4*senderQuota-3*(senderQuota/2)-1+excessCount, node)
+		require.Equal(t, excessCount, node.GetStatistics().EarlyEvictionCount)
+		node.RequireConsistentTable(t)
+		c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
+		c.runFor(proofTimeout)
+		require.Equal(t, expected, node.accused[0], "excessCount=%d", excessCount)
+	}
+}
+
+// Expected failure: the table is too small for a day of votes, which are no flood, because an honest member sends them too.
 func TestKnownIssueFullTableLosesHalfToOrdinaryStatements(t *testing.T) {
 	isProved := func(roundCount int) bool {
 		c := newModelCluster(t, 4, 3)
@@ -190,38 +226,94 @@ func TestKnownIssueFullTableLosesHalfToOrdinaryStatements(t *testing.T) {
 	knownissue.RequireReproduced(t, !isProved(500))
 }
 
-// Expected failure: peers read the newest claims first, and those about rounds far ahead at one page in 6 s.
-func TestKnownIssueOwnClaimsDelayProof(t *testing.T) {
-	isProved := func(claimCount int) bool {
-		c := newModelCluster(t, 4, 2)
-		c.runFor(proofTimeout)
-		for index, voteType := range []protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip} {
-			c.sendStatement(0, c.buildStatement(voteType, 1000, 0), c.nodes[index])
-		}
-		c.sendDistantVotes(claimCount, c.nodes...)
-		c.runFor(proofTimeout)
-		return c.nodes[0].accused[0]
+// isProvedAmongOwnClaims gives two nodes a half each in firstRound, and every node claimCount votes of member 0 for other rounds.
+func isProvedAmongOwnClaims(c *cluster, firstRound, claimCount uint64) bool {
+	c.runFor(proofTimeout)
+	for index, voteType := range []protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip} {
+		c.sendStatement(0, c.buildStatement(voteType, firstRound, 0), c.nodes[index])
 	}
-	require.True(t, isProved(60), "control: the claims fit in one page")
-	knownissue.RequireReproduced(t, !isProved(1000))
+	for offset := range claimCount {
+		for index, node := range c.nodes {
+			c.sendStatement(0, c.buildStatement(protocol.TypeSkip, firstRound+1+uint64(index)*claimCount+offset, 0), node)
+		}
+	}
+	c.runFor(proofTimeout)
+	return c.nodes[0].accused[0]
 }
 
-// Expected failure: to a node that does not advance, the network's current rounds are distant ones.
-func TestKnownIssueStuckNodeExpelsHonestPeer(t *testing.T) {
-	isExpelled := func(isAdvancing bool) bool {
-		c := newModelCluster(t, 4, 3)
-		node := c.nodes[0]
-		node.table.LimitSize = defaultSenderQuota * 16 / 3 * 480
-		for range 5000 {
-			c.sendStatement(1, c.buildStatement(protocol.TypeCommit, c.round, 0), node)
-			if isAdvancing {
-				deliverCertificate(c.signCurrentRound(protocol.TypeCommit, 1, 2, 3), node)
-			}
-			c.round++
-			c.runFor(period)
+func TestOwnClaimsAboutDistantRoundsDelayNoProof(t *testing.T) {
+	require.True(t, isProvedAmongOwnClaims(newModelCluster(t, 4, 1), 1000, wire.MaxChainCertificateCount))
+}
+
+// Expected failure: a reader must compare the claims of all its peers to find the one that conflicts.
+func TestKnownIssueOwnClaimsDelayProof(t *testing.T) {
+	t.Parallel()
+	isProved := func(claimCount uint64) bool {
+		c := newModelCluster(t, 11, 1)
+		c.round = 1 << 20
+		c.commitRound(c.listQuorum(false), c.nodes)
+		// The first claims about old rounds have priority.
+		for round := range uint64(4) {
+			c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 100+round, 0), c.nodes...)
 		}
-		return node.IsExpelled(c.now, 1)
+		return isProvedAmongOwnClaims(c, 1000, claimCount)
 	}
-	require.False(t, isExpelled(true), "control: the node follows the chain")
-	knownissue.RequireReproduced(t, isExpelled(false))
+	require.True(t, isProved(100), "control: few claims follow the halves")
+	knownissue.RequireReproduced(t, !isProved(wire.MaxChainCertificateCount))
+}
+
+func TestFrameOfClaimsFitsInItsLane(t *testing.T) {
+	c := newModelCluster(t, protocol.MaxMemberCount, protocol.MaxMemberCount-1)
+	for round := range uint64(evidence.MaxClaimsPageLength) {
+		relaySum(c.signVotes(c.buildStatement(protocol.TypeSkip, 1000+round, 0), 1, 2), c.nodes...)
+	}
+	c.runFor(3 * time.Second)
+	claimCount := 0
+	for _, page := range c.readPages(evidence.Poll{Log: evidence.LogDistantClaims}, time.Second) {
+		claimCount += len(page.Claims)
+		require.Less(t, len(codec.Encode(&page)), transport.MaxEvidenceFrameSize/3)
+	}
+	require.Equal(t, evidence.MaxClaimsPageLength, claimCount)
+}
+
+func TestNodeThatStaysBehindExpelsNobodyUnlessAllSendersMayBeFaulty(t *testing.T) {
+	t.Parallel()
+	for name, buildMessage := range map[string]func(c *cluster, sender int) wire.Body{
+		"later round": func(c *cluster, sender int) wire.Body {
+			return c.buildMessage(sender, c.buildStatement(protocol.TypeCommit, c.round, 0))
+		},
+		"later member set": func(c *cluster, sender int) wire.Body {
+			return c.buildMessage(sender, protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: buildHash(1), Round: c.round})
+		},
+		"seal of a later batch": func(c *cluster, _ int) wire.Body {
+			return &wire.Citation{Batch: c.round, Seal: new(protocol.SealClaim)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for senderCount, expected := range map[int]bool{1: true, 2: false} {
+				c := newModelCluster(t, 4, 3)
+				node := c.nodes[0]
+				node.table.LimitSize = defaultSenderQuota * 16 / 3 * 480
+				for ; c.round < 4800; c.round++ {
+					for sender := range senderCount {
+						deliverMessage(sender, buildMessage(c, sender), node)
+					}
+					if c.round%8 == 0 {
+						c.now += period
+						c.runStep()
+					}
+				}
+				require.Equal(t, expected, len(node.stored.Expulsions) > 0, "senderCount=%d", senderCount)
+			}
+		})
+	}
+}
+
+func TestNodeThatIsBehindStillExpelsAFlooder(t *testing.T) {
+	c := newFullCluster(t)
+	node := c.nodes[0]
+	c.sendStatement(1, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
+	c.sendDistantVotes(5000, node)
+	c.runFor(3 * time.Second)
+	require.True(t, node.IsExpelled(c.now, 0))
 }

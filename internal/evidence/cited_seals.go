@@ -54,7 +54,7 @@ func (in *intake) addCitedSeal(from protocol.MemberID, cited Carried) {
 	}
 	if header := in.findSealedHeader(cited.batch); header != nil {
 		in.addSealOfHeader(waiting, header)
-	} else if key := in.addUnknown(waiting, !in.chain.isWithin(subject{kind: protocol.TypeSeal, number: cited.batch}, recentDistance)); key != nil && bytes.Compare(key, in.earlySeals.nextKey) < 0 {
+	} else if key := in.addUnknown(waiting, !in.isUsual(from, subject{kind: protocol.TypeSeal, number: cited.batch}, recentDistance)); key != nil && bytes.Compare(key, in.earlySeals.nextKey) < 0 {
 		in.earlySeals.noteSkipped(in.now)
 	}
 }

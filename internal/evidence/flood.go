@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"maps"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
@@ -16,6 +17,8 @@ const (
 	floodAllowanceDivisor = 5
 	// formerMemberFactor enlarges the allowance of a leaver, which uploads other members' statements.
 	formerMemberFactor = 4
+	// aheadTimeout is how long a statement ahead of the node counts in [floodMeter.noteAhead]. A node that is no collector hears from few members in a slot.
+	aheadTimeout = 10 * time.Minute
 )
 
 // retainedRate is for one sender's entries about recent rounds that outlast their classification. It covers an honest collector's own votes, certificates and sums.
@@ -34,6 +37,8 @@ type floodMeter struct {
 	// retainedQuota is replaced with each member set.
 	retainedQuota *admission.Quota
 	senders       map[protocol.MemberID]*floodState
+	// aheadUntil holds, for each member, aheadTimeout after its latest statement about a later member set or a round far ahead.
+	aheadUntil map[protocol.MemberID]time.Duration
 }
 
 type floodState struct {
@@ -45,6 +50,21 @@ type floodState struct {
 func (meter *floodMeter) isExpelled(now time.Duration, id protocol.MemberID) bool {
 	state := meter.senders[id]
 	return state != nil && now < state.expelledUntil
+}
+
+// noteAhead takes the sender of a statement far ahead of the node. It reports whether more than f members have lately sent one.
+// One of those is honest, so the node is behind, and such statements are an honest member's ordinary ones.
+func (meter *floodMeter) noteAhead(sender protocol.MemberID) (isNodeBehind bool) {
+	latest := meter.proofs.latest
+	if latest.MemberSet.FindMember(sender) != nil {
+		meter.aheadUntil[sender] = meter.now + aheadTimeout
+	}
+	return len(meter.aheadUntil) > protocol.ComputeFaultLimit(latest.GetMemberCount())
+}
+
+// expireAhead runs once in a tick.
+func (meter *floodMeter) expireAhead() {
+	maps.DeleteFunc(meter.aheadUntil, func(_ protocol.MemberID, until time.Duration) bool { return until <= meter.now })
 }
 
 // chargeRetained counts an entry of sender about a recent round that no certificate covers.

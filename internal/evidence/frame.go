@@ -29,7 +29,7 @@ const (
 
 // maxPageLengths limits the entries of one [Page] of each log.
 var maxPageLengths = [logCount]int{
-	LogProofs: 32, LogConflicts: 32, LogStatements: 128, LogClaims: 512, LogExcessClaims: 512, LogDistantClaims: 64, LogStoredClaims: 512,
+	LogProofs: 32, LogConflicts: 32, LogStatements: 128, LogClaims: 512, LogExcessClaims: 512, LogDistantClaims: 512, LogStoredClaims: 512,
 }
 
 // maxGapCount limits [Cursor.Gaps]. Beyond it the two oldest merge, so that some entries are read again.

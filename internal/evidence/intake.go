@@ -89,7 +89,7 @@ func (in *intake) isOwn(signed *protocol.SignedStatement) bool {
 func (in *intake) addReceived(received *Received) {
 	verifier, err := in.config.Trust.FindVerifier(received.Statement.MemberSetHash)
 	if err != nil {
-		in.addUnknown(received, true)
+		in.addUnknown(received, !in.isNodeBehind(received.From))
 		return
 	}
 	s := getSubject(verifier, &received.Statement)
@@ -135,6 +135,16 @@ func (in *intake) chargeEntry(sender protocol.MemberID) {
 
 func (in *intake) isMetered() bool { return in.source != SourceDelayed && in.source != sourceRestored }
 
+// isNodeBehind takes the sender of a statement far ahead of the node, and reports whether that is as usual as one about a recent round.
+func (in *intake) isNodeBehind(sender protocol.MemberID) bool {
+	return in.source != sourceUploaded && in.isMetered() && in.floods.noteAhead(sender)
+}
+
+// isUsual reports whether an honest sender's unrequested statements can be about s. maxDistance is that of the recent rounds.
+func (in *intake) isUsual(sender protocol.MemberID, s subject, maxDistance int64) bool {
+	return in.chain.isWithin(s, maxDistance) || in.chain.computeDistance(s) > 0 && in.isNodeBehind(sender)
+}
+
 func (in *intake) chargeAllowance(sender protocol.MemberID) {
 	if in.isMetered() {
 		in.floods.chargeAllowance(sender)
@@ -149,7 +159,7 @@ func (in *intake) meterRecord(sender protocol.MemberID, added *record) {
 	case !in.isMetered() || added.getOwnerID() != sender:
 	case in.isRequestedCertificate(added):
 		in.sampleRequested(added)
-	case in.source != sourceUploaded && in.chain.isWithin(added.getSubject(), maxDistance):
+	case in.source != sourceUploaded && in.isUsual(sender, added.getSubject(), maxDistance):
 		added.isMetered = true
 	default:
 		in.floods.chargeAllowance(sender)

@@ -34,7 +34,7 @@ type Config struct {
 	// ReadHeader, unless nil, returns the archived header of a batch, or nil.
 	ReadHeader func(batch uint64) *protocol.Header
 	Table      Table
-	// ReadUnixMillis returns the wall clock. A wrong value loses nothing.
+	// ReadUnixMillis returns the wall clock. A wrong value changes only which entry a full table deletes.
 	ReadUnixMillis func() int64
 }
 
@@ -102,7 +102,7 @@ func New(config Config) *Machine {
 	m.store = newStore(env, m.chain)
 	m.proofs = &proofTable{environment: env, chain: m.chain, proved: make(map[uint32]protocol.Bitmap)}
 	m.retention = &retention{environment: env, store: m.store, proofs: m.proofs}
-	m.floods = &floodMeter{environment: env, proofs: m.proofs, senders: make(map[protocol.MemberID]*floodState)}
+	m.floods = &floodMeter{environment: env, proofs: m.proofs, senders: make(map[protocol.MemberID]*floodState), aheadUntil: make(map[protocol.MemberID]time.Duration)}
 	m.announcer = newAnnouncer(env, m.chain, m.store, m.proofs)
 	m.detector = &detector{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, announcer: m.announcer,
@@ -186,6 +186,7 @@ func (m *Machine) startTick() {
 	}
 	m.announcer.reviewAnnouncements()
 	m.detector.releaseOldClaims()
+	m.floods.expireAhead()
 	if m.chain.round > m.chain.reviewedRound+timelyDistance/2 {
 		m.chain.reviewedRound = m.chain.round
 		m.retention.expireEntries()

@@ -32,6 +32,10 @@ const (
 	maxConflictCount       = 1024
 )
 
+// The claims in one frame end once they have maxFrameClaimsSize bytes, counted as claimSize and a bitmap each.
+// With the other pages the frame then fits in transport.MaxEvidenceFrameSize, at any member count.
+const maxFrameClaimsSize, claimSize = 80 << 10, 50
+
 // exchangeIntervals spaces the pages and polls of a log that keeps growing. A backlog is read without a pause.
 var exchangeIntervals = [logCount]time.Duration{
 	LogProofs: time.Second, LogConflicts: time.Second / 2, LogStatements: 4 * time.Second, LogClaims: 3 * time.Second,
@@ -60,7 +64,6 @@ type linkExchange struct {
 type peerState struct {
 	id       protocol.MemberID
 	isLinked bool
-	linkedAt time.Duration
 	// hasSpoken is set once the peer has sent a frame. The node polls no other peer outside its sample.
 	isSampled, hasSpoken bool
 	// phase is random. It spreads the peers over each interval, and lets a page and a poll share a frame.
@@ -122,7 +125,7 @@ func (x *linkExchange) setLinkState(id protocol.MemberID, isLinked bool) {
 		peer.readers[log].isPolling, peer.readers[log].pollAt = false, 0
 	}
 	// A poll of a process that has ended must not pass for that of its successor, which polls only if it is spoken to.
-	peer.needsPollRequest, peer.linkedAt, peer.pageAt = true, x.now, [logCount]time.Duration{}
+	peer.needsPollRequest, peer.pageAt = true, [logCount]time.Duration{}
 	x.scheduler.addJob(&peer.exchangeJob)
 }
 
@@ -218,7 +221,7 @@ func (x *linkExchange) exchangeFrames(peer *peerState) (hasMore bool) {
 		return hasMore
 	}
 	frame := Frame{}
-	lacksPoll, hasEntries := false, false
+	lacksPoll, hasEntries, claimsSize := false, false, 0
 	for log := range logCount {
 		source := x.getLog(peer, log)
 		// An accused peer is one of the f, and needs only the proofs.
@@ -226,7 +229,7 @@ func (x *linkExchange) exchangeFrames(peer *peerState) (hasMore bool) {
 			continue
 		}
 		if poll := peer.polls[log]; poll != nil && (poll.Cursor.End < source.end || len(poll.Cursor.Gaps) > 0) && x.scheduler.hasReached(&peer.exchangeJob, peer.pageAt[log]) {
-			x.answerPoll(peer, source, poll, &frame)
+			x.answerPoll(peer, source, poll, &frame, &claimsSize)
 		}
 		if !log.isSampled() {
 			hasEntries, lacksPoll = true, lacksPoll || peer.polls[log] == nil
@@ -271,7 +274,8 @@ func (x *linkExchange) addProofNotice(peer *peerState, frame *Frame) {
 }
 
 // answerPoll adds the newest unread entries of source to frame. If all are obsolete, it only advances the cursor of poll.
-func (x *linkExchange) answerPoll(peer *peerState, source *entryLog, poll *Poll, frame *Frame) {
+// claimsSize is the size of the claims in frame.
+func (x *linkExchange) answerPoll(peer *peerState, source *entryLog, poll *Poll, frame *Frame, claimsSize *int) {
 	page := Page{Log: poll.Log, PollNumber: poll.Number}
 	source.readEntries(&poll.Cursor, func(e *entry) bool {
 		x.scheduler.cost += entryCost
@@ -280,13 +284,13 @@ func (x *linkExchange) answerPoll(peer *peerState, source *entryLog, poll *Poll,
 		case e.fork != nil:
 			page.Fork = e.fork
 		case poll.Log >= LogClaims:
-			page.Claims = append(page.Claims, *e.claim)
+			page.Claims, *claimsSize = append(page.Claims, *e.claim), *claimsSize+claimSize+e.claim.Signers.GetSize()/8
 		case e.proof == nil:
 			page.Statements = append(page.Statements, *e.records[0].verified)
 		case e.proof.verifier.MemberSet.Number != poll.SetNumber || findFirst(e.proof.accused.Subtract(poll.Proved)) >= 0:
 			page.Proofs = append(page.Proofs, *e.proof.evidence)
 		}
-		return page.countEntries() < maxPageLengths[poll.Log]
+		return page.countEntries() < maxPageLengths[poll.Log] && (len(page.Claims) == 0 || *claimsSize < maxFrameClaimsSize)
 	})
 	page.Cursor = poll.Cursor
 	if page.countEntries() == 0 {
@@ -296,8 +300,7 @@ func (x *linkExchange) answerPoll(peer *peerState, source *entryLog, poll *Poll,
 	if !poll.Log.isSampled() {
 		peer.pollRequestAt = x.now + pollTimeout
 	}
-	// Except on a new link, a backlog of distant claims comes from a flood.
-	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogDistantClaims && x.now > peer.linkedAt+pollTimeout {
+	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 {
 		peer.pageAt[poll.Log] = peer.computeNextExchange(x.now, poll.Log)
 	} else if x.proofs.isAccused(peer.id) {
 		peer.pageAt[poll.Log] = x.now + pollTimeout

@@ -68,27 +68,47 @@ func (policy *retention) enforceQuota() {
 				return
 			}
 		}
-		policy.evictOldest(loser.id)
+		policy.evictOldest(loser.id, senderQuota)
 	}
 }
 
-// evictOldest spares a sender's entry of the last protocol.RetentionTime while any sum is older. Sums fill most of the table
-// of a network with sites, so a liar must then displace days of them before it reaches its own half.
-func (policy *retention) evictOldest(id protocol.MemberID) {
+// findOldEntry returns an entry whose time of arrival satisfies isOld, or a nil key: the oldest sum, or else
+// the oldest entry of the sender that holds the most, if that is over minEntryCount.
+func (policy *retention) findOldEntry(isOld func(unixMillis int64) bool, minEntryCount int) (ownerID protocol.MemberID, key []byte) {
 	store := policy.store
-	isOld := func(entry *storedEntry) bool {
-		return policy.config.ReadUnixMillis()-entry.receivedAtUnixMillis >= protocol.RetentionTime.Milliseconds()
+	if key := store.findOldestSumKey(); key != nil {
+		if sum := store.readEntry(key); sum.received != nil && isOld(sum.receivedAtUnixMillis) {
+			return sum.received.From, key
+		}
 	}
+	candidates := slices.DeleteFunc(slices.Clone(store.ownerList), func(o *owner) bool {
+		return o.id == nodeOwner || o.entryCount <= minEntryCount || !isOld(o.oldestAtUnixMillis)
+	})
+	slices.SortStableFunc(candidates, func(a, b *owner) int { return b.entryCount - a.entryCount })
+	for _, o := range candidates {
+		if key := store.findOldestKey(o.id); key != nil {
+			if o.oldestAtUnixMillis = store.readEntry(key).receivedAtUnixMillis; isOld(o.oldestAtUnixMillis) {
+				return o.id, key
+			}
+		}
+	}
+	return 0, nil
+}
+
+// evictOldest spares a sender's entry of the last protocol.RetentionTime while findOldEntry has a result.
+// A liar must thus fill half of the senders' part within that time before it reaches its own half of a conflict.
+func (policy *retention) evictOldest(id protocol.MemberID, senderQuota int) {
+	store := policy.store
 	key := store.findOldestKey(id)
 	if key == nil {
 		return
 	}
-	isEarly := !isOld(store.readEntry(key))
+	nowUnixMillis := policy.config.ReadUnixMillis()
+	isOld := func(unixMillis int64) bool { return nowUnixMillis-unixMillis >= protocol.RetentionTime.Milliseconds() }
+	isEarly := !isOld(store.readEntry(key).receivedAtUnixMillis)
 	if isEarly && id != nodeOwner {
-		if sumKey := store.findOldestSumKey(); sumKey != nil {
-			if sum := store.readEntry(sumKey); sum.received != nil && isOld(sum) {
-				id, key, isEarly = sum.received.From, sumKey, false
-			}
+		if oldID, oldKey := policy.findOldEntry(isOld, senderQuota/2); oldKey != nil {
+			id, key, isEarly = oldID, oldKey, false
 		}
 	}
 	if store.removeEntry(id, key); !isEarly {

@@ -58,20 +58,20 @@ func countArchiveReads(c *cluster, log evidence.Log) int {
 	return node.readCount / 20
 }
 
-// The faulty member's endless distant votes outgrow what a peer reads.
+// The faulty member's distant votes are more than a peer reads in 10 s.
 func TestNewClaimOvertakesABacklog(t *testing.T) {
-	c := newModelCluster(t, 7, 2)
+	const claimCount = 60_000
+	c := newModelCluster(t, 4, 2)
 	c.runFor(proofTimeout)
-	for round := uint64(1 << 40); round < 1<<40+2000; round++ {
-		if c.sendStatement(1, c.buildStatement(protocol.TypeSkip, round, 0), c.nodes[:2]...); round%8 == 0 {
-			c.runFor(period)
-		}
+	for round := range uint64(claimCount) {
+		c.sendStatement(1, c.buildStatement(protocol.TypeSkip, 1<<40+round, 0), c.nodes...)
 	}
-	require.Less(t, c.nodes[0].GetStatistics().ByteCount, 4*2000*17, "4 peers must not read all 2,000 claims of 17 bytes")
+	c.runFor(2 * time.Second)
 	c.round, c.faultyMembers = 1<<50, c.faultyMembers[:1]
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:2])
 	c.faultyMembers = c.faultyMembers[:2]
 	c.requireProofs([]int{0})
+	require.Less(t, c.nodes[0].GetStatistics().ByteCount, claimCount*17/2, "the peer must not yet have read half of the claims of 17 bytes")
 }
 
 func TestFloodOfAllFaultyMembersDisplacesNoEntry(t *testing.T) {

@@ -96,6 +96,8 @@ type owner struct {
 	isChanged  bool
 	// oldestSequence is at most that of its oldest entry. A search from there passes no deleted key that the table has yet to commit.
 	oldestSequence uint64
+	// oldestAtUnixMillis is when the entry arrived that was its oldest at the latest [retention.findOldEntry].
+	oldestAtUnixMillis int64
 	// announced holds its records in stateAnnounced, oldest first, and some that were removed since.
 	announced []*record
 }

@@ -1,0 +1,14 @@
+# A node that stayed behind expelled honest peers
+
+**Found** by a model reading the daily allowance.
+
+**Cause.** Statements over 64 rounds ahead, or of an unknown member set, cost their sender's allowance. To a node that does not advance, all current statements are such.
+
+**Fix.** Once more than `f` members have sent one within 10 minutes, an honest member is ahead. Such statements then count against the ordinary rate of 24 a second, and only the excess against the allowance.
+Liars alone cannot cause that, so a flood in a partition still ends with an expulsion.
+
+**Rejected.** A verified certificate shows the network's round, but not for an unknown member set. The time since the node's last round does not tell a stuck node from a partition, in which the allowance protects the halves.
+
+**What remains.** A stuck node that hears from at most `f` members cannot tell them from liars.
+
+**Tests.** `evidence.NodeThatStaysBehindExpelsNobodyUnlessAllSendersMayBeFaulty`, `evidence.NodeThatIsBehindStillExpelsAFlooder`.
