@@ -115,9 +115,6 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The simulator's CPU model and packet caps](simulator-calibration.md)
 - [The simulated table, and its misses](simulated-table.md)
 - [The early round on separate machines](early-round-on-machines.md)
-- [Long runs on separate machines](long-runs-on-machines.md)
-- [Where a slot's time goes](where-the-time-goes.md)
-- [What the fixes after a5c6ce3f cost](cost-of-correctness-fixes.md)
 - [Long runs on separate machines, and where their tail arises](long-runs-on-machines.md)
 - [Where a slot's time goes](where-the-time-goes.md)
 - [What the fixes after a5c6ce3f cost](cost-of-correctness-fixes.md)
@@ -137,6 +134,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Every scenario, the earlier bugs, and an upgrade](every-scenario.md)
 - [Reviews by models that had not written the code](independent-review.md)
 - [Review of the tests that changed since 24168be](review-changed-tests.md)
+- [Review of the checks that changed after a5c6ce3f](review-after-a5c6ce3f.md)
 - [Review of the early round and its tests](review-early-round.md)
 - [Attack tests under the default lead](tests-with-lead.md)
 - [Promises weakened after commit 0fbfac0](weakened-promises.md)

@@ -154,7 +154,13 @@ func TestKilledHostResumesItsRun(t *testing.T) {
 }
 
 func TestRunDelaysAndDropsRealPackets(t *testing.T) {
-	path := writeScenario(t, `{"members": 4, "duration": "8s", "parameters": {"round_lead_ms": 0}, "network": {"round_trips": ["40ms", "40ms", "40ms"], "loss_share": 0.01, "burst_share": 0.005}}`)
+	// A round crosses between regions at least three times, and once after its slot has started.
+	t.Run("no lead", func(t *testing.T) { requireDelayedRound(t, `{"round_lead_ms": 0}`, 60) })
+	t.Run("default lead", func(t *testing.T) { requireDelayedRound(t, `{}`, 20) })
+}
+
+func requireDelayedRound(t *testing.T, parameters string, minWaitMillis float64) {
+	path := writeScenario(t, `{"members": 4, "duration": "8s", "parameters": `+parameters+`, "network": {"round_trips": ["40ms", "40ms", "40ms"], "loss_share": 0.01, "burst_share": 0.005}}`)
 	probe := []string{"sh", "-c", "command -v nsenter && ip tuntap add mode tun && ip link add type veth"}
 	if err := wan.RunInPrivateNetwork(t.Context(), probe, io.Discard, t.Output()); err != nil {
 		t.Skipf("this machine allows no network namespace with a tunnel: %v", err)
@@ -164,7 +170,7 @@ func TestRunDelaysAndDropsRealPackets(t *testing.T) {
 	report, err := check.CheckDirectories(directory)
 	require.NoError(t, err)
 	require.Positive(t, report.Figures.BatchCount)
-	require.Greater(t, report.Figures.WaitP50Millis, 60.0, "a round crosses between regions at least three times")
+	require.Greater(t, report.Figures.WaitP50Millis, minWaitMillis)
 	require.Equal(t, 4, report.Figures.Usage.MemberCount)
 	require.Positive(t, report.Figures.SentFrames["Vote"].Mean)
 }

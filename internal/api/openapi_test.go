@@ -207,9 +207,10 @@ func (description *apiDescription) checkCluster(cluster *nodetest.Cluster) {
 	} {
 		for _, call := range calls {
 			var actualStatus int
-			// A stall of a busy machine makes the node stale.
 			cluster.WaitForStatus(0, func(*document.Status) bool {
-				actualStatus = description.checkExchange(nodeURL, call)
+				if actualStatus = description.checkExchange(nodeURL, call); actualStatus == http.StatusServiceUnavailable {
+					nodetest.RequireRecentStall(description.t, call)
+				}
 				return actualStatus != http.StatusServiceUnavailable
 			})
 			assert.Equal(t, expectedStatus, actualStatus, "%+v", call)

@@ -54,7 +54,10 @@ func waitUntilStatusSucceeds(t *testing.T, directory, script string) {
 	require.NoError(t, devnet.PollUntil(ctx, func() bool {
 		output, err := executeShell(t, directory, script)
 		require.Contains(t, output, "leads batch")
-		require.True(t, err == nil || strings.Contains(output, ", expected voting"), output)
+		if err != nil {
+			require.Contains(t, output, ", expected voting")
+			nodetest.RequireRecentStall(t, output)
+		}
 		return err == nil
 	}))
 }

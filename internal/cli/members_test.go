@@ -142,8 +142,18 @@ func (o *memberOperator) startNamedApplicant(name string) string {
 
 func TestReplaceMemberAndVerifyAcrossHandovers(t *testing.T) {
 	t.Parallel()
-	o := newVersion1Operator(t, 4)
-	change := o.approveChange(3, "--join", o.startApplicant(), "--leave", "3", "--period", "120ms")
+	t.Run("version 1", func(t *testing.T) {
+		t.Parallel()
+		replaceMemberAndVerify(t, newVersion1Operator(t, 4))
+	})
+	t.Run("version 2", func(t *testing.T) {
+		t.Parallel()
+		replaceMemberAndVerify(t, newMemberOperator(t, 4), "--max-round-trip", "70ms")
+	})
+}
+
+func replaceMemberAndVerify(t *testing.T, o *memberOperator, changeFlags ...string) {
+	change := o.approveChange(3, append(changeFlags, "--join", o.startApplicant(), "--leave", "3", "--period", "120ms")...)
 	require.Contains(t, o.submitFiles(1, change[:3]...), "approvalCount=2, expected at least 3")
 	rotation := o.signRotation(1)
 	o.submitFiles(0, rotation)

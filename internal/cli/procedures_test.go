@@ -28,6 +28,7 @@ type oldCluster struct {
 }
 
 func startOldCluster(t *testing.T) *oldCluster {
+	nodetest.MonitorStalls(t)
 	parameters, nodesDirectory := nodetest.GetParameters(), t.TempDir()
 	parameters.SealLag = protocol.MaxSealLag
 	require.NoError(t, aged.CreateDirectory(t.Context(), nodesDirectory, aged.Options{MemberCount: 4, Parameters: parameters, HandoverCount: 6, BatchCount: 120, SignedBatchCount: 120}))

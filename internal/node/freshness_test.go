@@ -76,7 +76,11 @@ func TestOutageKeepsStreamsOpenAndLabelsAnswers(t *testing.T) {
 	member, url := cluster.Members[0], cluster.Members[0].APIURL+"/v1/batches/latest"
 	// A node that cannot deliver, as on a busy disk, ends the wait with 503.
 	var header http.Header
+	attemptCount := 0
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		if attemptCount++; attemptCount > 1 {
+			nodetest.RequireRecentStall(attempt, "the first request failed")
+		}
 		header = fetchHeader(t.Context(), attempt, url+"?max_age=5s&wait=1m")
 	}, nodetest.Timeout, 20*time.Millisecond)
 	require.Equal(t, "true", header.Get(document.CurrentHeader))

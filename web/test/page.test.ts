@@ -58,21 +58,22 @@ testInBrowsers("the page of an honest cluster", async (context, page) => {
   await context.test("long names differ when shortened, and move nothing", async () => {
     const names = [...LONG_NAMES, "Acme Clearing"];
     const geometries = new Map<string, string>();
-    const isUniform = () => geometries.size === names.length && new Set(geometries.values()).size === 1;
-    // The notice of a late batch also moves the figures, so a name is measured up to three times.
-    for (const name of [...names, ...names, ...names]) {
-      if (isUniform()) break;
+    for (const name of names) {
       await retryUntilSuccess(async () => {
-        const { title, isEndVisible, geometry } = await page.evaluate(() => {
+        const { title, isEndVisible, notice, geometry } = await page.evaluate(() => {
           const label = document.querySelector<HTMLElement>("#batch-note .member-label")!;
           const end = label.querySelector("bdi :last-child")!;
-          return { title: label.title, isEndVisible: end.scrollWidth <= end.clientWidth, geometry: JSON.stringify(document.querySelector("#figures")!.getBoundingClientRect()) };
+          const notice = document.querySelector("#notice")!.textContent;
+          const { x, y, width, height } = document.querySelector("#figures")!.getBoundingClientRect();
+          const geometry = JSON.stringify([x, y - document.querySelector("main")!.getBoundingClientRect().y, width, height]);
+          return { title: label.title, isEndVisible: end.scrollWidth <= end.clientWidth, notice, geometry };
         });
-        assert.deepEqual({ title, isEndVisible }, { title: name, isEndVisible: true });
+        // The notice of a late batch also moves the figures.
+        assert.deepEqual({ title, isEndVisible, notice }, { title: name, isEndVisible: true, notice: "" });
         geometries.set(name, geometry);
       });
     }
-    assert.ok(isUniform(), JSON.stringify([...geometries]));
+    assert.equal(new Set(geometries.values()).size, 1, JSON.stringify([...geometries]));
   });
 
   await context.test("a link under the pointer or in focus stays in place, and Tab leaves the table", async () => {

@@ -17,6 +17,8 @@ type Companions struct {
 	Age Latency `json:"age"`
 	// SlotToSeal runs from the slot of a promptly sealed batch until a client of a member holds the header that makes the seal final.
 	SlotToSeal Latency `json:"slot_to_final_seal"`
+	// LateSealCount sealed batches are not in SlotToSeal, because no application submitted their digest within half a period.
+	LateSealCount int `json:"late_seal_count"`
 	// SealedShare is the share of the DecidedBatchCount batches of honest leaders that did not end as void.
 	DecidedBatchCount int          `json:"decided_batch_count"`
 	SealedShare       float64      `json:"sealed_share"`
@@ -64,6 +66,8 @@ func (c *meter) computeCompanions(window span, members []protocol.MemberID) (com
 		}
 		if sealedCount++; isPrompt[header.Batch] {
 			finalizedBy[deciding.Batch] = append(finalizedBy[deciding.Batch], header)
+		} else {
+			companions.LateSealCount++
 		}
 	}
 	var ages, sealLatencies []time.Duration
@@ -141,7 +145,8 @@ func (c *meter) computeSiteFigures(window span, members []protocol.MemberID, bat
 func (companions *Companions) formatLines() []string {
 	lines := []string{formatLine("age", "%s from the certified time to its delivery", companions.Age)}
 	if companions.SlotToSeal.SampleCount > 0 {
-		lines = append(lines, formatLine("final seal", "%s after the slot, if prompt; %.1f%% of the honest leaders' batches sealed", companions.SlotToSeal, 100*companions.SealedShare))
+		lines = append(lines, formatLine("final seal", "%s after the slot, without %d late seals; %.1f%% of the honest leaders' batches sealed",
+			companions.SlotToSeal, companions.LateSealCount, 100*companions.SealedShare))
 	}
 	for _, site := range companions.Sites {
 		lines = append(lines, formatLine(site.Name, "wait %s; %.3f%% served; %.1f%% of the honest leaders for %.1f%% of the pairs",

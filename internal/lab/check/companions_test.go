@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,17 @@ func TestSealDeadlineSubtractsTheLead(t *testing.T) {
 		f.editRecords(func(record history.Record) bool {
 			return selectAnswers(2, history.RequestPutSeal)(record) && record.Answer.Key == 2
 		}, func(record *history.Record) { record.At = getSlotStart(2).Add(delay) })
-		assert.Equal(t, expected, listNames(f.checkHistory().Promises, check.StatusFailed), "delay=%s", delay)
+		report := f.checkHistory()
+		assert.Equal(t, expected, listNames(report.Promises, check.StatusFailed), "delay=%s", delay)
+		assert.Equal(t, expected == nil, strings.Contains(report.FormatText(), "not judged: 1 answers after the deadline"), "delay=%s", delay)
 	}
+}
+
+func TestSealsOutsideTheLatencyAreCounted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.editRecords(func(record history.Record) bool {
+		return selectAnswers(2, history.RequestPutSeal)(record) && record.Answer.Key == 2
+	}, func(record *history.Record) { record.Answer.Start = getSlotStart(2).Add(300 * time.Millisecond) })
+	assert.Equal(t, 1, f.checkHistory().Figures.LateSealCount)
 }

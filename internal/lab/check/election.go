@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,16 +57,15 @@ func (c *electionChecker) listTimelySpans(member protocol.MemberID) spans {
 	return voting.mergeSpans().subtractSpans(faults)
 }
 
-// listTimelyTickets returns, by batch, the tickets that member had the time and the duty to announce.
+// listTimelyTickets returns, by batch, the tickets that member had the time and the duty to announce, and counts those that only its gateway excuses.
 // It returns none if the member's keys do not derive from the run's seed.
-func (c *electionChecker) listTimelyTickets(member protocol.MemberID) map[uint64]protocol.Ticket {
+func (c *electionChecker) listTimelyTickets(member protocol.MemberID) (tickets map[uint64]protocol.Ticket, excusedCount int) {
 	tickets, timely := make(map[uint64]protocol.Ticket), c.listTimelySpans(member)
 	keysBySequence := make(map[uint32]*signer.OnlineKeys)
 	// A member learns that a batch is next but one from the certificate two batches before it.
 	for _, earlier := range c.deliveries[member] {
 		header := c.byBatch[earlier.Batch+2]
-		if header == nil || c.byBatch[earlier.Batch+1] == nil || !timely.covers(span{earlier.firstSeen, header.firstSeen}) ||
-			!c.isEligible(member, header) || c.mayStandOut(member, header) {
+		if header == nil || c.byBatch[earlier.Batch+1] == nil || !timely.covers(span{earlier.firstSeen, header.firstSeen}) || !c.isEligible(member, header) {
 			continue
 		}
 		verifier := c.getVerifier(header)
@@ -79,11 +80,15 @@ func (c *electionChecker) listTimelyTickets(member protocol.MemberID) map[uint64
 			continue
 		}
 		if _, err := verifier.VerifyTicket(header.Seed, header.Batch, protocol.TicketClaim{Member: member, Proof: proof}); err != nil {
-			return nil
+			return nil, 0
 		}
-		tickets[header.Batch] = ticket
+		if c.mayStandOut(member, header) {
+			excusedCount++
+		} else {
+			tickets[header.Batch] = ticket
+		}
 	}
-	return tickets
+	return tickets, excusedCount
 }
 
 func (c *electionChecker) checkTickets(result *Result) {
@@ -93,11 +98,14 @@ func (c *electionChecker) checkTickets(result *Result) {
 	}
 	members := c.listObservedMembers()
 	tickets := make([]map[uint64]protocol.Ticket, len(members))
+	var excusedCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, member := range members {
 		group.Go(func() error {
-			tickets[index] = c.listTimelyTickets(member)
+			timely, count := c.listTimelyTickets(member)
+			tickets[index] = timely
+			excusedCount.Add(int64(count))
 			return nil
 		})
 	}
@@ -117,11 +125,16 @@ func (c *electionChecker) checkTickets(result *Result) {
 				header.Batch, c.formatInstant(header.firstSeen), header.Leader, header.Coordinator, lower)
 		}
 	}
+	var notes []string
+	if count := excusedCount.Load(); count > 0 {
+		notes = append(notes, fmt.Sprintf("%d tickets were not judged, because their gateways may have been silent", count))
+	}
 	// A ticket whose packets are lost is not timely, and the history does not say which were.
 	if result.ViolationCount > 0 && isPlausible(result.ViolationCount, result.CaseCount, c.run.LossShare) {
-		result.Note = fmt.Sprintf("%d batches passed over a lower ticket, which a packet loss of %g explains", result.ViolationCount, c.run.LossShare)
+		notes = append(notes, fmt.Sprintf("%d batches passed over a lower ticket, which a packet loss of %g explains", result.ViolationCount, c.run.LossShare))
 		result.ViolationCount = 0
 	}
+	result.Note = strings.Join(notes, "; ")
 }
 
 // checkLeaderBias expects each batch to go to a liar with the liars' share of the eligible members that could announce a ticket.

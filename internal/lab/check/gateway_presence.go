@@ -36,23 +36,28 @@ func newGatewayPresence(available *availability) *gatewayPresence {
 	return c
 }
 
-// mayStandOut reports whether the gateway of member can have been silent when the ticket for header was drawn. It was not if,
-// since the member's last start, an honest leader dispersed a recent batch whose state the gateway had already streamed.
+// mayStandOut reports whether the gateway of member can have been silent while others sealed, when the ticket for header was drawn.
+// It was not if, since the member's last start, an honest leader dispersed a recent batch whose state the gateway had already streamed.
+// If all recent batches are void, only an outage or a stream that lags at one of them shows a silence.
 func (c *gatewayPresence) mayStandOut(member protocol.MemberID, header *certifiedHeader) bool {
 	// The ticket is drawn after the certificate of header.Batch-3 and before that of header.Batch.
 	const minAge, maxAge = 4, maxGatewaySilence + 1
 	if len(c.streamedAt) == 0 {
 		return false
 	}
-	for age := uint64(minAge); age <= maxAge && age < header.Batch; age++ {
+	outages, isExcused := c.faults.listOutages(member), header.Batch <= maxAge
+	for age := uint64(1); age <= maxAge && age < header.Batch; age++ {
 		stored := c.byBatch[header.Batch-age]
-		if stored == nil || !c.isSealed[stored.Batch] || c.isLiar[stored.Leader] {
+		if stored == nil {
+			isExcused = true
 			continue
 		}
 		streamedAt, isStreamed := c.streamedAt[member][chain.ComputeStateBatch(stored.Batch, c.getParameters(stored.Header))]
-		if isStreamed && streamedAt <= stored.firstSeen && !c.faults.listOutages(member).overlaps(span{stored.firstSeen, header.firstSeen}) {
+		isCurrent := isStreamed && streamedAt <= stored.firstSeen && !outages.overlaps(span{stored.firstSeen, header.firstSeen})
+		if isCurrent && age >= minAge && c.isSealed[stored.Batch] && !c.isLiar[stored.Leader] {
 			return false
 		}
+		isExcused = isExcused || !isCurrent || c.isSealed[stored.Batch]
 	}
-	return true
+	return isExcused
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -59,6 +60,7 @@ func (c *sealChecker) checkSealAgreement(result *Result) {
 
 // checkTimelySeals calls a seal timely if it was answered half a period before the opening of the batch that must record it.
 func (c *sealChecker) checkTimelySeals(result *Result) {
+	var lateCount, excusedCount int
 	for _, record := range c.Records {
 		answer := record.Answer
 		if answer == nil || answer.Kind != history.RequestPutSeal {
@@ -71,7 +73,12 @@ func (c *sealChecker) checkTimelySeals(result *Result) {
 		period := min(c.getParameters(header.Header).GetPeriod(), c.getParameters(recording.Header).GetPeriod())
 		lead := max(c.getParameters(header.Header).GetRoundLead(), c.getParameters(recording.Header).GetRoundLead())
 		deadline := convertMillis(header.certificate.SlotStartUnixMillis).Add(time.Duration(c.parameters.SealLag)*period - lead - period/2 - c.clock.getOffset(record.At))
-		if record.At > deadline || uniteSpans(c.listExclusions(answer.Member), c.faults.listFaults(answer.Member, linkFaults...), c.faults.partitioned).overlaps(span{answer.Start, recording.firstSeen.Add(faultDelay)}) {
+		if record.At > deadline {
+			lateCount++
+			continue
+		}
+		if uniteSpans(c.listExclusions(answer.Member), c.faults.listFaults(answer.Member, linkFaults...), c.faults.partitioned).overlaps(span{answer.Start, recording.firstSeen.Add(faultDelay)}) {
+			excusedCount++
 			continue
 		}
 		switch answer.Outcome {
@@ -81,5 +88,8 @@ func (c *sealChecker) checkTimelySeals(result *Result) {
 		case "unauthorized", "not-leader", "seal-conflict", "seal-too-late":
 			result.judgeCase(false, "member=%d leads batch=%d and refused its timely seal at %s with cause=%s", answer.Member, answer.Key, c.formatInstant(record.At), answer.Outcome)
 		}
+	}
+	if lateCount+excusedCount > 0 {
+		result.Note = fmt.Sprintf("not judged: %d answers after the deadline, and %d during a fault", lateCount, excusedCount)
 	}
 }

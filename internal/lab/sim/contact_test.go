@@ -130,9 +130,14 @@ func TestRecordFromBeforeRebootsConfirmsLog(t *testing.T) {
 
 // A restarted member and the only survivor of a long stall need matches, which the member with the lost disk must give.
 func TestRecoverOfLostDiskSufficesAfterLongStall(t *testing.T) {
+	t.Run("one survivor", func(t *testing.T) { recoverLostDiskAfterLongStall(t, 1) })
+	t.Run("two survivors", func(t *testing.T) { recoverLostDiskAfterLongStall(t, 2) })
+}
+
+func recoverLostDiskAfterLongStall(t *testing.T, survivorCount int) {
 	s := startHealthyCluster(t, 1, 4)
 	lost := s.members[2]
-	for _, m := range s.members[1:] {
+	for _, m := range s.members[survivorCount:] {
 		m.killProcesses(m != s.members[1])
 	}
 	lost.disk, lost.isAtRisk = newEmptyDisk(), true

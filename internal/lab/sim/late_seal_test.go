@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,29 +16,61 @@ import (
 // The commit votes of one batch arrive late, as under a run of lying coordinators, so the next two batches are due at once.
 // The leader, which seals sealDelay after its certificate, must not get a void batch.
 func TestLateCertificateDoesNotVoidPromptSeal(t *testing.T) {
-	const sealDelay = 250 * time.Millisecond
 	for delay := 500 * time.Millisecond; delay < 1500*time.Millisecond; delay += 60 * time.Millisecond {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			t.Parallel()
-			scenario := NewHealthyScenario(1, 7)
-			scenario.SealDelay = sealDelay
-			s := startCluster(t, scenario)
-			s.runFor(4*s.getPeriod() - s.now%s.getPeriod() + s.getPeriod()/4)
-			lateBatch, deliveryTime := s.getHead().Batch+1, s.now.Truncate(s.getPeriod())+s.getPeriod()+delay
-			s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
-				isHeld := s.now < deliveryTime && getMessageKind(message) == "commit vote"
-				if isHeld {
-					holdMessage(s, deliveryTime, from, to, message)
-				}
-				return isHeld
-			}})
-			recordingBatch := lateBatch + uint64(scenario.Parameters.SealLag)
-			require.True(t, s.runUntil(10*time.Second, func() bool { return s.getHead().Batch == recordingBatch }))
-			requireNoViolation(t, s)
-			require.Greater(t, s.now, deliveryTime)
-			require.NotNil(t, s.getHead().SealDigest, "batch=%d is void %s after its commit votes arrived", lateBatch, s.now-deliveryTime)
+			s := startCluster(t, newPromptSealScenario())
+			s.runFor(3 * s.getPeriod())
+			requireSealOfLateBatch(t, s, delay)
 		})
 	}
+}
+
+// The seal hold needs an open election, which a handover can postpone.
+func TestLateCertificateAroundHandoverDoesNotVoidPromptSeal(t *testing.T) {
+	t.Parallel()
+	const epochLength = 8
+	for distance := range uint64(4) {
+		for _, delay := range []time.Duration{600 * time.Millisecond, 1000 * time.Millisecond, 1400 * time.Millisecond} {
+			scenario := newPromptSealScenario()
+			scenario.HasMemberChanges, scenario.Parameters.EpochLength = true, epochLength
+			s := startCluster(t, scenario)
+			s.members[1].submitRequests(s.signRotation(s.members[1]))
+			require.True(t, s.runUntil(time.Minute, func() bool { return s.getHead().NextMemberSetHash != s.getHead().MemberSetHash }))
+			lateBatch := s.getHead().EpochStart + epochLength - distance
+			require.True(t, s.runUntil(time.Minute, func() bool { return s.getHead().Batch+2 == lateBatch }))
+			requireSealOfLateBatch(t, s, delay)
+		}
+	}
+}
+
+func newPromptSealScenario() Scenario {
+	scenario := NewHealthyScenario(1, 7)
+	scenario.SealDelay = 250 * time.Millisecond
+	return scenario
+}
+
+// requireSealOfLateBatch holds the commit votes of the second slot from now for delay.
+func requireSealOfLateBatch(t *testing.T, s *Simulation, delay time.Duration) {
+	s.runFor(s.getPeriod() - s.now%s.getPeriod() + s.getPeriod()/4)
+	lateBatch, deliveryTime := s.getHead().Batch+1, s.now.Truncate(s.getPeriod())+s.getPeriod()+delay
+	holdMessages(s, deliveryTime, "commit vote")
+	recordingBatch := lateBatch + uint64(s.scenario.Parameters.SealLag)
+	require.True(t, s.runUntil(10*time.Second, func() bool { return s.getHead().Batch == recordingBatch }))
+	requireNoViolation(t, s)
+	require.Greater(t, s.now, deliveryTime)
+	require.NotNil(t, s.getHead().SealDigest, "batch=%d is void %s after its commit votes arrived", lateBatch, s.now-deliveryTime)
+}
+
+// holdMessages delivers the messages of kinds that are sent before deliveryTime at that time.
+func holdMessages(s *Simulation, deliveryTime time.Duration, kinds ...string) {
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		isHeld := s.now < deliveryTime && slices.Contains(kinds, getMessageKind(message))
+		if isHeld {
+			holdMessage(s, deliveryTime, from, to, message)
+		}
+		return isHeld
+	}})
 }
 
 // measurePaceNearCapacity runs a cluster in which three trips fit in a period, but the seal hold and four trips do not fit in two.

@@ -39,6 +39,7 @@ const (
 	certificatesPath = "internal/verify/certificates.go"
 	logPath          = "internal/signer/log.go"
 	rulesPath        = "internal/signer/rules.go"
+	timePath         = "internal/consensus/safety/time.go"
 	statementPath    = "internal/protocol/statement.go"
 )
 
@@ -96,6 +97,13 @@ var mutations = []mutation{
 	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, min(anchor, clock)) && ", ""}),
 	newMutation("unmeasured_queueing", "future_proposal", "clock_step",
 		substitution{"internal/consensus/local/queueing.go", "min(anchorQueueCount*", "max(anchorQueueCount*"}),
+	newMutation("unmeasured_lateness", "future_proposal", "clock_step",
+		substitution{"internal/consensus/local/scheduling.go", "return m.Latencies.Timer.delay", "return m.ScalePeriod(maxSchedulingDelay)"}),
+	newMutation("unmeasured_skip_latency", "future_proposal", "clock_step",
+		substitution{"internal/consensus/pacemaker/samples.go", "latencies.Quorum.AddSample(latency)", "latencies.Quorum.AddSample(latency + time.Second)"}),
+	newMutation("unmeasured_round_trip", "future_proposal", "clock_step",
+		substitution{"internal/consensus/local/timeouts.go", "m.quorumRoundTrip.Milliseconds()", "maxUnconfirmedRoundTrip.Milliseconds()"}),
+	newMutation("base_attempts", "future_proposal", "clock_step", substitution{timePath, "max(attempt, baseAttemptCount)-baseAttemptCount", "attempt"}),
 	newMutation("own_clock", "stale_proposal", "clock_step", substitution{proposalsPath, " && rule.IsFresh(proposed, max(anchor, clock))", ""}),
 	newMutation("clock_wait", "", "", substitution{proposalsPath, "VerdictValid && current.isReached", "VerdictValid"}),
 

@@ -93,8 +93,8 @@ type proposedHeader struct {
 	header      *protocol.Header
 	proposedAt  time.Duration
 	isPrepared  bool
-	// maxVoterRoundTrip is the longest round trip on which a prepare voter could base its allowance.
-	maxVoterRoundTrip time.Duration
+	// maxVoterAllowance is the largest allowance that a prepare voter could apply.
+	maxVoterAllowance time.Duration
 }
 
 type committedHeader struct {

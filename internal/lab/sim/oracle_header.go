@@ -125,7 +125,7 @@ func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 // A member may have several anchors for a round. The coordinator can select any that an audit accepts.
 func (o *oracle) isBlockingSet(header *protocol.Header, isCounted func(takenAnchor) bool) bool {
 	counted, avoidable := protocol.NewBitmap(len(o.histories)), protocol.NewBitmap(len(o.histories))
-	allowanceMillis := o.computeAllowance(header, o.proposals[header.ComputeHash()].maxVoterRoundTrip).Milliseconds()
+	allowanceMillis := max(o.computeAllowance(header, 0), o.proposals[header.ComputeHash()].maxVoterAllowance).Milliseconds()
 	spanMillis := int64(o.getParameters(header).MaxTimeErrorMillis) + allowanceMillis
 	allowanceMillis += o.getLead(header).Milliseconds()
 	for _, anchor := range o.anchors[anchorKey{header.Round, header.Batch}] {

@@ -94,12 +94,17 @@ func (o *oracle) computeVoterRoundTrip(p *process, header *protocol.Header, star
 	return longest
 }
 
-// computeAllowance returns how far the time of header may be after the median of its anchors.
+// computeAllowance returns how far the time of header may be after the median of its anchors, unless queues have aged those.
+// No measurement raises the allowance above the largest of 4 periods, 2 round trips and half the time bound.
 func (o *oracle) computeAllowance(header *protocol.Header, roundTrip time.Duration) time.Duration {
-	const constantAttemptCount, maxPeriodCount = 4, 4
-	period := o.getParameters(header).GetPeriod()
-	allowance := max(o.getTimeTolerance(header)-time.Millisecond, period/2) / 2
-	maxAllowance := max(maxPeriodCount*period, 2*roundTrip)
+	const constantAttemptCount, maxPeriodCount, minCountedBound = 4, 4, 250 * time.Millisecond
+	parameters, bound := o.getParameters(header), o.getTimeTolerance(header)-time.Millisecond
+	period := parameters.GetPeriod()
+	maxAllowance := max(maxPeriodCount*period, 2*roundTrip, bound/2)
+	if parameters.Format != protocol.FormatV1 {
+		bound = min(bound, max(period, minCountedBound))
+	}
+	allowance := max(bound, period/2) / 2
 	for attempt := uint64(constantAttemptCount); attempt < header.Round-header.ParentRound && allowance < maxAllowance; attempt++ {
 		allowance = min(2*allowance, maxAllowance)
 	}
@@ -118,9 +123,9 @@ func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	if index := p.observed.findArrival(vote.HeaderHash); index >= 0 && p.id != header.Coordinator {
 		arrivedAt = p.observed.proposals[index].arrivedAt
 	}
-	roundTrip := max(o.computeVoterRoundTrip(p, header, arrivedAt), o.computeQueuedAnchorAge(p, header))
-	proposed.maxVoterRoundTrip = max(proposed.maxVoterRoundTrip, roundTrip)
-	maxLead := 2*o.computeAllowance(header, roundTrip) + o.getLead(header)
+	allowance := max(o.computeAllowance(header, o.computeVoterRoundTrip(p, header, arrivedAt)), o.computeQueuedAnchorAge(p, header))
+	proposed.maxVoterAllowance = max(proposed.maxVoterAllowance, allowance)
+	maxLead := 2*allowance + o.getLead(header)
 	if anchored := o.convertTime(p.observed.anchors[vote.Round%2][header.Batch%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {
 		o.reportViolation(PropertyTime, "member=%d prepared time=%s with anchorTime=%s and maxLead=%s", p.id, certified, anchored, maxLead)
 	}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -143,41 +144,60 @@ func TestOverloadCostsOnlyItsShare(t *testing.T) {
 	})
 }
 
-// One of 35 seeds missed the limit.
+// One of 40 seeds misses the limit, so a second miss among the first is a regression.
 func TestKnownIssueHalfPacketCapCanCostMoreThanItsShare(t *testing.T) {
 	t.Parallel()
-	const maxSeed = 100
-	isReproduced := false
-	for seed := uint64(1); seed <= maxSeed && !isReproduced; seed++ {
+	const minSeedCount, maxSeed = 4, 100
+	missCount := 0
+	for seed := uint64(1); seed <= minSeedCount || seed <= maxSeed && missCount == 0; seed++ {
 		result := halfPacketCap.measureOverload(t, seed, 40, 60)
 		require.True(t, result.hasRecovered, "seed=%d: %s", seed, result.recovered)
 		require.LessOrEqual(t, result.frameRatio, maxFrameRatio)
-		require.Greater(t, result.goodputShare, minGoodputShare-0.1, "seed=%d", seed)
-		isReproduced = result.goodputShare < minGoodputShare
+		require.Greater(t, result.goodputShare, minGoodputShare-0.05, "seed=%d", seed)
+		if result.goodputShare < minGoodputShare {
+			missCount++
+		}
 	}
-	knownissue.RequireReproduced(t, isReproduced)
+	require.LessOrEqual(t, missCount, 1)
+	knownissue.RequireReproduced(t, missCount > 0)
+}
+
+// getKnownMinGoodputShare bounds a case that misses minGoodputShare. It is just below the lowest result of ten seeds.
+func (c overloadCase) getKnownMinGoodputShare() float64 {
+	if !c.isPacketCap {
+		return 0.4
+	}
+	return map[int]float64{90: 0.5, 70: 0.5, 50: 0.1, 30: 0}[c.capacityPercent]
 }
 
 // Each case misses the limit with some seeds, and keeps the others.
 func TestKnownIssueOverloadWithSilentThirdCostsMoreThanItsShare(t *testing.T) {
 	t.Parallel()
-	var isReproduced atomic.Bool
+	const knownMinMeanShare = 0.45
+	var mutex sync.Mutex
+	shareSum, minShare, caseCount := 0.0, 1.0, 0
 	runOverloadCases(t, overloadCase.missesGoodputLimit, func(t *testing.T, c overloadCase) {
 		result := c.measureOverload(t, 1, 40, 60)
+		t.Logf("goodputShare=%.2f hasRecovered=%t", result.goodputShare, result.hasRecovered)
 		require.LessOrEqual(t, result.frameRatio, maxFrameRatio)
 		require.True(t, result.hasRecovered || c.isPacketCap && c.capacityPercent <= 50, "%s", result.recovered)
-		if t.Logf("goodputShare=%.2f hasRecovered=%t", result.goodputShare, result.hasRecovered); result.goodputShare < minGoodputShare {
-			isReproduced.Store(true)
-		}
+		require.Positive(t, result.recovered.servedCount, "%s", result.recovered)
+		require.GreaterOrEqual(t, result.goodputShare, c.getKnownMinGoodputShare())
+		mutex.Lock()
+		defer mutex.Unlock()
+		shareSum, minShare, caseCount = shareSum+result.goodputShare, min(minShare, result.goodputShare), caseCount+1
 	})
-	knownissue.RequireReproduced(t, isReproduced.Load())
+	require.Greater(t, shareSum/float64(caseCount), knownMinMeanShare)
+	knownissue.RequireReproduced(t, minShare < minGoodputShare)
 }
 
 func TestKnownIssueSlightOverloadMultipliesFrames(t *testing.T) {
 	t.Parallel()
+	const knownMaxFrameRatio = 2.0
 	var isReproduced atomic.Bool
 	runOverloadCases(t, overloadCase.missesFrameLimit, func(t *testing.T, c overloadCase) {
 		c.requireGoodput(t, func(result overloadResult) {
+			require.LessOrEqual(t, result.frameRatio, knownMaxFrameRatio)
 			if t.Logf("frameRatio=%.2f", result.frameRatio); result.frameRatio > maxFrameRatio {
 				isReproduced.Store(true)
 			}

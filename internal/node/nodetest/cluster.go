@@ -82,6 +82,7 @@ func CreateCluster(t testing.TB, memberCount int, parameters protocol.Parameters
 // LoadCluster returns the stopped cluster in directory.
 func LoadCluster(t testing.TB, directory string) *Cluster {
 	t.Helper()
+	MonitorStalls(t)
 	manifest, err := devnet.BuildManifest(directory)
 	require.NoError(t, err)
 	cluster := &Cluster{GenesisFile: manifest.GenesisFile, t: t}
@@ -177,10 +178,14 @@ func (cluster *Cluster) WaitForBatch(index int, batch uint64) (certificate *docu
 
 // WaitForLaterStatus is WaitForStatus for a status that takes many batches, which a busy machine certifies slowly.
 // It fails if the member at index passes lastBatch first, or serves no new batch for Timeout.
+// Only a stall of the host extends the whole wait beyond Timeout.
 func (cluster *Cluster) WaitForLaterStatus(index int, lastBatch uint64, isExpected func(*document.Status) bool) {
 	cluster.t.Helper()
-	for batch := uint64(0); ; {
+	for batch, startedAt := uint64(0), time.Now(); ; {
 		status := cluster.WaitForStatus(index, func(status *document.Status) bool { return status.Batch > batch || isExpected(status) })
+		if time.Since(startedAt) > Timeout {
+			requireStallSince(cluster.t, startedAt, status)
+		}
 		if isExpected(status) {
 			return
 		}

@@ -28,7 +28,7 @@ func (cluster *Cluster) SealBatch(index int, batch uint64, digest protocol.Hash)
 }
 
 // SealNextBatch seals a new batch with digest, and returns its certificate. It skips a batch whose leader
-// is recovering or too late, as after a stall of a busy machine, and fails the test at any other error.
+// is recovering or too late, after a stall of the host, and fails the test at any other error.
 func (cluster *Cluster) SealNextBatch(digest protocol.Hash) (certificate *document.Certificate) {
 	cluster.t.Helper()
 	var err error
@@ -36,15 +36,15 @@ func (cluster *Cluster) SealNextBatch(digest protocol.Hash) (certificate *docume
 		certificate = cluster.WaitForProgress(0, 1)
 		cluster.WaitForBatch(int(certificate.Leader), certificate.Batch)
 		_, err = cluster.SealBatch(int(certificate.Leader), certificate.Batch, digest)
-		return !hasProblemType(err, document.ProblemNotVoting, document.ProblemSealTooLate)
+		return !isRefusalAfterStall(cluster.t, err, document.ProblemNotVoting, document.ProblemSealTooLate)
 	})
 	require.NoError(cluster.t, err)
 	return certificate
 }
 
-// GetGatewayParameters returns [GetSealingParameters] with a period of 200 ms, no lead and batches of up to 8 MiB.
+// GetGatewayParameters returns [GetSealingParameters] with a period of 200 ms, the default lead and batches of up to 8 MiB.
 func GetGatewayParameters() protocol.Parameters {
-	parameters := GetSealingParameters().UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
-	parameters.PeriodMillis, parameters.RoundLeadMillis, parameters.MaxBatchMiB = 200, 0, 8
-	return parameters
+	parameters := GetSealingParameters()
+	parameters.PeriodMillis, parameters.MaxBatchMiB = 200, 8
+	return parameters.UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
 }

@@ -32,9 +32,9 @@ func TestClusterOfRemoteSignersRecyclesLogsAndResumesAfterAllRestart(t *testing.
 	}
 	f.StartAll()
 	// Each batch takes two records.
-	for batch := range uint64(signer.DefaultBlockCount/2 + 5) {
-		f.WaitForBatch(0, batch+1)
-	}
+	const recyclingBatch = signer.DefaultBlockCount/2 + 5
+	f.WaitForLaterStatus(0, recyclingBatch, func(status *document.Status) bool { return status.Batch >= recyclingBatch })
+	f.WaitForBatch(0, recyclingBatch)
 	for index, process := range signers {
 		process.stopProcess()
 		f.StopMember(index)
@@ -45,7 +45,7 @@ func TestClusterOfRemoteSignersRecyclesLogsAndResumesAfterAllRestart(t *testing.
 		process.startProcess()
 	}
 	f.StartAll()
-	require.Greater(t, f.WaitForProgress(0, 3).Batch, uint64(signer.DefaultBlockCount/2+5))
+	require.Greater(t, f.WaitForProgress(0, 3).Batch, uint64(recyclingBatch))
 }
 
 func TestSignerOutageCostsOnlyVotes(t *testing.T) {

@@ -2,6 +2,7 @@ package remote_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,14 @@ func getProblemType(t *testing.T, err error) document.ProblemType {
 // Member 0 has a remote signer, and the others have local keys.
 func TestStorageSignaturesMakeASealFinal(t *testing.T) {
 	t.Parallel()
-	f := createFixture(t, nodetest.GetGatewayParameters())
+	parameters := nodetest.GetGatewayParameters()
+	for _, parameters.RoundLeadMillis = range []uint32{0, parameters.RoundLeadMillis} {
+		t.Run(fmt.Sprintf("lead=%d", parameters.RoundLeadMillis), func(t *testing.T) { sealWithStorageSignatures(t, parameters) })
+	}
+}
+
+func sealWithStorageSignatures(t *testing.T, parameters protocol.Parameters) {
+	f := createFixture(t, parameters)
 	f.createSigner(0).startProcess()
 	f.StartAll()
 	f.waitUntilVoting(0)
