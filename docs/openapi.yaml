@@ -569,6 +569,7 @@ components:
         datagram_peer_count: {$ref: "#/components/schemas/Number"}
         datagram_blocked_peer_count: {$ref: "#/components/schemas/Number"}
         missing_batch_count: {$ref: "#/components/schemas/Number"}
+        catching_up: {type: boolean, description: The node may lack later batches that it is about to fetch.}
         network_id: {$ref: "#/components/schemas/Hash"}
 
     Overview:

@@ -16,6 +16,8 @@ Found by a model testing the restore procedures.
 
 A quorum of keys that retires and leaks within that day can still append batches for a node with an outdated `member.set`, as it can mislead that node's start.
 
+That refusal is listed as `observer.KnownIssueOldBundleImportFailsAfterCheckpoint`. An authentic old bundle and one that leaked keys have extended differ only in a hash that the operator has not supplied.
+
 **Tests.** `observer.TestBundleImportKeepsEveryAuthenticCertificate`, `TestBundleImportKeepsProofOfConvictionBeforeBackup`.
 
 **Cost.** A bundle with a distant checkpoint leaves a gap, so its import exits with 1.

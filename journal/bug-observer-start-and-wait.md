@@ -8,4 +8,4 @@ Found by a model testing observers on a slow network.
 | With one silent source, a subscriber of the first 5 s got every batch from 1. | After 2 s the observer reported a stall instead of a catch-up, which fixed the stream's position. | It is catching up until it has stored a source's latest batch. The first fix also accepted batch 0 from an observer that was itself starting. | `TestObserverIsCatchingUpUntilSourceHasAnswered`, `TestObserverIsCatchingUpBehindStartingObserver` |
 | With `allow_stale`, a restored observer denied a batch that it had delivered. | Nothing kept it from answering. The first fix trusted any source's latest batch, though that may lag, and missed batches from the stream. | It denies a batch only once it has been current. | `TestObserverDeniesBatchesOnlyAfterItWasCurrent` |
 
-**Open.** A source with old batches that is itself catching up still ends the catch-up: `TestKnownIssueRestartedSourceEndsCatchUpOfObserver`. Refusing every stale source would keep an observer catching up throughout a stall.
+A source with old batches that was itself catching up [still ended the catch-up](bug-observer-behind-restarted-source.md).

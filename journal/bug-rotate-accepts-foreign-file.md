@@ -13,5 +13,5 @@ that a member set lists or that has a holder decides, whatever its key sequence.
 
 **Cost.** An optional field, which earlier releases ignore and drop. As in 4b3e426, a recreated file that such a release rotated twice is refused once the lost keys take effect.
 
-**What remains.** A rotated file without a holder and without listed keys is judged by its key sequences (`TestKnownIssueRotateAcceptsForeignFileOfEarlierRelease`).
+**Follow-up.** A rotated file without a holder and without listed keys was still judged by its key sequences, which another member's file has too. It now needs `--adopt-key-file` (`TestRotateRefusesForeignFileOfEarlierRelease`).
 It has the same content as the member's own file that an earlier release recreated, and refusing that would cost the keys of a pending rotation.

@@ -15,7 +15,7 @@ a peer that was never asked counted as responsive, so a minority partition serve
 - **The clock alone hides a lag if it is equally slow.** That needs no liar, only an inbound delay. So the clock monitor may declare the clock suspect, which forces a nonce.
   Peers can thus take trust away, but never grant it. A delay begins with a gap in the batches, so a gap of two periods now samples 8 peers' clocks.
   The first version let a routine request to one peer cancel that sample, and `TestSimultaneousClockStepHidesNoLag` found one wrong period at a delay of 2.5 s.
-  A delay that grows as gradually as the clocks drift apart, or liars that also forge clock replies, still needs `max_age` until a sample shows it.
+  A delay that grows as gradually as the clocks drift apart, or liars that also forge clock replies, still needs `max_age` until a sample shows it. Forged replies [no longer revoke](bug-forged-clock-replies-hide-lag.md) such a sample.
 - **Allowing for the whole time bound** would call a node current that lags by 6 s at a bound of 4 s. The allowance is at most 250 ms.
 - **Four periods of 100 ms** are within a busy host's scheduling delay, so the timeout is at least 1 s.
 - **One nonce at a time, every two periods,** let the proved age reach four periods once a nonce took over two. With round trips of 40 to 80 ms and 1% loss,

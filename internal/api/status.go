@@ -25,6 +25,7 @@ func (server *Server) handleStatus(response http.ResponseWriter, _ *http.Request
 		Coordinator:       status.Coordinator,
 		PeerCount:         status.PeerCount,
 		ClockOffsetMillis: status.ClockOffsetMillis,
+		IsCatchingUp:      status.IsCatchingUp,
 		NetworkID:         server.config.Trust.GetLatestVerifier().NetworkID,
 	}
 	if server.config.AddStatusCounts != nil {

@@ -11,3 +11,6 @@ func LacksModes(path string) bool {
 	var fileSystem unix.Statfs_t
 	return unix.Statfs(path, &fileSystem) == nil && slices.Contains([]string{"msdos", "exfat"}, unix.ByteSliceToString(fileSystem.Fstypename[:]))
 }
+
+// IsOnPrivateDrive takes every drive without modes for private, because this platform mounts them without owners.
+func IsOnPrivateDrive(path string) bool { return LacksModes(path) }

@@ -20,6 +20,8 @@ import (
 	"laketon.example/laketon/internal/signer"
 )
 
+const adoptKeyFileFlag = "adopt-key-file"
+
 func newRotateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rotate --genesis FILE [--handovers FILE] --owner-key FILE --key-file FILE --out FILE",
@@ -35,6 +37,7 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 	flags := addOwnerFlags(command, output)
 	keyPath := command.Flags().String("key-file", "", "the node's online key `FILE`")
 	passphrase := addKeyPassphraseFlag(command)
+	isAdopted := command.Flags().Bool(adoptKeyFileFlag, false, "confirm that a --key-file of an earlier release, whose keys no known member set lists, is this member's")
 	RequireFlags(command, "key-file")
 	command.RunE = func(*cobra.Command, []string) error {
 		owner, err := flags.loadOwner()
@@ -46,7 +49,7 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 			return err
 		}
 		defer unlock()
-		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member, owner.verifier.NetworkID, mapKeysToMembers(owner.trust))
+		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member, owner.verifier.NetworkID, mapKeysToMembers(owner.trust), *isAdopted)
 		if err != nil {
 			return err
 		}
@@ -84,26 +87,26 @@ func findCurrentGeneration(generations []config.KeyGeneration, member *protocol.
 }
 
 // mayBelongToMember reports whether generations can be the key file of member, whom holder identifies.
-// The latest generation that a member set lists, or that records its holder, decides.
-func mayBelongToMember(generations []config.KeyGeneration, member *protocol.Member, holder config.KeyHolder, membersByKey map[protocol.PublicKey]protocol.MemberID) bool {
+// The latest generation that a member set lists, or that records its holder, decides. Without one, isCertain is false.
+func mayBelongToMember(generations []config.KeyGeneration, member *protocol.Member, holder config.KeyHolder, membersByKey map[protocol.PublicKey]protocol.MemberID) (mayBelong, isCertain bool) {
 	if len(generations) == 0 || findCurrentGeneration(generations, member) >= 0 {
-		return true
+		return true, true
 	}
 	for _, held := range slices.Backward(generations) {
 		if holderID, isListed := membersByKey[signer.NewOnlineKeys(held.Seeds).GetIdentityKey()]; isListed {
-			return holderID == member.ID
+			return holderID == member.ID, true
 		}
 		if held.Holder != (config.KeyHolder{}) {
-			return held.Holder == holder
+			return held.Holder == holder, true
 		}
 	}
 	// An earlier release may have rotated the file beyond the known member sets, or recreated it during a pending rotation.
 	hasCurrentSequence := slices.ContainsFunc(generations, func(held config.KeyGeneration) bool { return held.KeySequence == member.KeySequence })
-	return generations[0].KeySequence > 0 && (len(generations) == 1 || !hasCurrentSequence)
+	return generations[0].KeySequence > 0 && (len(generations) == 1 || !hasCurrentSequence), false
 }
 
 // addKeyGeneration makes new keys durable in the key file at path before any rotation names them.
-func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member, networkID protocol.Hash, membersByKey map[protocol.PublicKey]protocol.MemberID) (added config.KeyGeneration, err error) {
+func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member, networkID protocol.Hash, membersByKey map[protocol.PublicKey]protocol.MemberID, isAdopted bool) (added config.KeyGeneration, err error) {
 	var generations []config.KeyGeneration
 	var passphrase string
 	_, statErr := os.Stat(path)
@@ -119,9 +122,13 @@ func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member
 		return added, err
 	}
 	added.KeySequence, added.Holder = member.KeySequence+1, config.KeyHolder{NetworkID: networkID, MemberID: member.ID}
-	if !mayBelongToMember(generations, member, added.Holder, membersByKey) {
+	switch mayBelong, isCertain := mayBelongToMember(generations, member, added.Holder, membersByKey); {
+	case !mayBelong:
 		return added, MarkRefusal(fmt.Errorf("%s has other keys than member %d %q of this network: expected that member's key file; if that is lost, rename this file and run members rotate again",
 			path, member.ID, member.Name))
+	case !isCertain && !isAdopted:
+		return added, MarkRefusal(fmt.Errorf("%s does not record its member, and no known member set lists its keys: for member %d %q, expected that member's key file; pass the latest --handovers, or --%s if you are sure",
+			path, member.ID, member.Name, adoptKeyFileFlag))
 	}
 	for _, held := range generations {
 		added.KeySequence = max(added.KeySequence, held.KeySequence+1)

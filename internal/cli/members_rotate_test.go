@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/nodetest"
 )
 
@@ -18,10 +17,10 @@ func newOfflineOperator(t *testing.T) *memberOperator {
 }
 
 // tryRotation runs rotate with the owner key of the member at index, and reports whether it has accepted keyFile.
-func (o *memberOperator) tryRotation(index int, keyFile string) bool {
+func (o *memberOperator) tryRotation(index int, keyFile string, flags ...string) bool {
 	before, _ := os.ReadFile(keyFile)
 	ownerKey := filepath.Join(filepath.Dir(o.Members[index].ConfigFile), config.OwnerKeyFileName)
-	output, status := runLaketon(o.t, "members", "rotate", "--genesis", o.GenesisFile, "--key-file", keyFile, "--owner-key", ownerKey, "--out", o.newPath())
+	output, status := runLaketon(o.t, append([]string{"members", "rotate", "--genesis", o.GenesisFile, "--key-file", keyFile, "--owner-key", ownerKey, "--out", o.newPath()}, flags...)...)
 	if status != 0 {
 		require.Contains(o.t, output, "expected that member's key file")
 		after, err := os.ReadFile(keyFile)
@@ -57,7 +56,7 @@ func TestRotateRefusesUnlistedKeysOfAnotherHolder(t *testing.T) {
 	require.False(t, o.tryRotation(1, other.recreateKeyFile(1)), "another network")
 	require.False(t, o.tryRotation(1, o.recreateKeyFile(2)), "another member")
 	require.True(t, o.tryRotation(1, o.recreateKeyFile(1)))
-	require.True(t, o.tryRotation(1, removeHolders(t, o.recreateKeyFile(1))), "a file of an earlier release")
+	require.True(t, o.tryRotation(1, removeHolders(t, o.recreateKeyFile(1)), "--adopt-key-file"), "a file of an earlier release")
 }
 
 func TestRotateRefusesForeignKeyFileWithoutHolder(t *testing.T) {
@@ -72,11 +71,11 @@ func TestRotateRefusesForeignKeyFileWithoutHolder(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRotateAcceptsForeignFileOfEarlierRelease(t *testing.T) {
+func TestRotateRefusesForeignFileOfEarlierRelease(t *testing.T) {
 	t.Parallel()
 	o, keyFile := newOfflineOperator(t), newOfflineOperator(t).recreateKeyFile(1)
-	require.False(t, o.tryRotation(1, keyFile), "control: the file records its holder")
-	knownissue.RequireReproduced(t, o.tryRotation(1, removeHolders(t, keyFile)))
+	require.False(t, o.tryRotation(1, keyFile, "--adopt-key-file"), "the file records its holder")
+	require.False(t, o.tryRotation(1, removeHolders(t, keyFile)))
 }
 
 func TestKeyCommandsRemoveKeysOfKilledCommand(t *testing.T) {

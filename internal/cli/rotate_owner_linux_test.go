@@ -27,7 +27,7 @@ func TestRecreatedKeyFileBelongsToOwnerOfVoteLog(t *testing.T) {
 	if err := os.Chown(logPath, serviceID, serviceID); err != nil {
 		t.Skipf("changing an owner needs root: %v", err)
 	}
-	_, err := addKeyGeneration(keyPath, new(passphraseFlag), new(protocol.Member), protocol.Hash{}, nil)
+	_, err := addKeyGeneration(keyPath, new(passphraseFlag), new(protocol.Member), protocol.Hash{}, nil, false)
 	require.NoError(t, err)
 	info, err := os.Stat(keyPath)
 	require.NoError(t, err)

@@ -68,8 +68,13 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 	addTrustFlags(command, &flags)
 	output, expected, parseCheckpoint := AddOutputFlag(command), addExpectationFlags(command), addCheckpointFlag(command)
 	bundlePath := command.Flags().String("bundle", "", "`FILE` from laketon export, or a directory of consecutive ones, whose history the documents must agree with")
+	loadSignatureCheck := addTokenFlags(command)
 	command.RunE = func(_ *cobra.Command, paths []string) (err error) {
 		if err := expected.checkFlags(command); err != nil {
+			return err
+		}
+		signatureCheck, err := loadSignatureCheck()
+		if err != nil {
 			return err
 		}
 		set := new(audit.DocumentSet)
@@ -80,7 +85,7 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 			return err
 		}
 		verifyDocuments := func() error {
-			results, verified, err := verifyFiles(command.Context(), set, paths)
+			results, verified, err := verifyFiles(command.Context(), set, paths, signatureCheck)
 			if err != nil {
 				return err
 			}
@@ -115,12 +120,12 @@ func attachBundle(ctx context.Context, set *audit.DocumentSet, input *bundleInpu
 }
 
 // verifyFiles returns the verdicts of set on the documents in each of paths, and a store with the handovers that are worth caching.
-func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string) ([][]*verifyResult, *protocol.TrustStore, error) {
+func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string, signatureCheck tsa.SignatureCheck) ([][]*verifyResult, *protocol.TrustStore, error) {
 	results, documents := make([][]*verifyResult, len(paths)), make([][][]byte, len(paths))
 	tokens := make([]*tsa.Token, len(paths))
 	for fileIndex, path := range paths {
 		var err error
-		if documents[fileIndex], tokens[fileIndex], err = readVerifyInput(path); err != nil {
+		if documents[fileIndex], tokens[fileIndex], err = readVerifyInput(path, signatureCheck); err != nil {
 			results[fileIndex] = []*verifyResult{{File: path, Error: err.Error(), isUnreadable: !errors.As(err, new(refusalError))}}
 		}
 	}

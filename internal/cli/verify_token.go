@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/tsa"
@@ -16,8 +18,23 @@ import (
 // derSequenceTag begins every RFC 3161 token, and no JSON document.
 const derSequenceTag = 0x30
 
+// addTokenFlags returns the function that evaluates the flags about the signature of an RFC 3161 token.
+func addTokenFlags(command *cobra.Command) func() (tsa.SignatureCheck, error) {
+	const certificateFlag = "tsa-certificate"
+	path := command.Flags().String(certificateFlag, "", "PEM `FILE` with the certificate that must have signed each RFC 3161 token")
+	isOptional := command.Flags().Bool("allow-unchecked-token-signature", false, "accept an RFC 3161 token without a certificate, whose signature and nonce are then unchecked")
+	return func() (check tsa.SignatureCheck, err error) {
+		if check.IsOptional = *isOptional; command.Flags().Changed(certificateFlag) {
+			if check.Certificates, err = config.LoadCertificates(*path); err != nil {
+				return check, fmt.Errorf("--%s: %w", certificateFlag, err)
+			}
+		}
+		return check, nil
+	}
+}
+
 // readVerifyInput returns the documents in the file at path. If that is an RFC 3161 token, its receipt is the only one.
-func readVerifyInput(path string) (documents [][]byte, token *tsa.Token, err error) {
+func readVerifyInput(path string, check tsa.SignatureCheck) (documents [][]byte, token *tsa.Token, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, nil, err
@@ -32,7 +49,9 @@ func readVerifyInput(path string) (documents [][]byte, token *tsa.Token, err err
 	if err != nil {
 		return nil, nil, err
 	}
-	if token, err = tsa.ParseToken(data); err != nil {
+	if token, err = tsa.ParseToken(data, check); errors.Is(err, tsa.ErrNoCertificate) {
+		return nil, nil, MarkRefusal(fmt.Errorf("%s: %w; pass --tsa-certificate, or --allow-unchecked-token-signature to prove only its imprint, time and accuracy", path, err))
+	} else if err != nil {
 		return nil, nil, MarkRefusal(fmt.Errorf("%s: %w", path, err))
 	}
 	return [][]byte{token.Receipt}, token, nil

@@ -218,8 +218,12 @@ func readSecretFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	// Windows has access control lists instead of modes.
-	if mode := information.Mode().Perm(); runtime.GOOS != "windows" && !isSecretProtected(mode, atomicfile.GetOwner(information).UserID) && !atomicfile.LacksModes(path) {
-		return nil, fmt.Errorf("%s: mode=%04o gives other users access to a secret, expected 0600, or 0440 with owner root: run chmod 600 on it", path, mode)
+	if mode := information.Mode().Perm(); runtime.GOOS != "windows" && !isSecretProtected(mode, atomicfile.GetOwner(information).UserID) && !atomicfile.IsOnPrivateDrive(path) {
+		remedy := "run chmod 600 on it"
+		if atomicfile.LacksModes(path) {
+			remedy = "mount its drive with umask=077"
+		}
+		return nil, fmt.Errorf("%s: mode=%04o gives other users access to a secret, expected 0600, or 0440 with owner root: %s", path, mode, remedy)
 	}
 	content, err := ReadDocumentFile(path)
 	return document.DecodeText(content), err

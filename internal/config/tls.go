@@ -129,13 +129,19 @@ func LoadCertificatePool(path string) (*x509.CertPool, error) {
 	return pool, err
 }
 
-func loadTrustedCertificates(path string) (pool *x509.CertPool, certificates [][]byte, err error) {
+// LoadCertificates reads the PEM certificates in the file at path, which must hold at least one.
+func LoadCertificates(path string) ([]*x509.Certificate, error) {
 	_, parsed, err := readCertificateFile(path, true)
+	if err == nil && len(parsed) == 0 {
+		err = fmt.Errorf("%s holds no certificate, expected PEM text with BEGIN CERTIFICATE", path)
+	}
+	return parsed, err
+}
+
+func loadTrustedCertificates(path string) (pool *x509.CertPool, certificates [][]byte, err error) {
+	parsed, err := LoadCertificates(path)
 	if err != nil {
 		return nil, nil, err
-	}
-	if len(parsed) == 0 {
-		return nil, nil, fmt.Errorf("%s holds no certificate, expected PEM text with BEGIN CERTIFICATE", path)
 	}
 	pool = x509.NewCertPool()
 	for _, certificate := range parsed {

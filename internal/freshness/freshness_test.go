@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/freshness"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/stamp"
@@ -47,6 +48,7 @@ type trackedNode struct {
 	feed        *feed.Feed
 	pool        *stamp.Pool
 	clockOffset atomic.Int64
+	isClockSlow atomic.Bool
 	batch       uint64
 	// areNoncesLost keeps pending nonces out of the batches.
 	areNoncesLost bool
@@ -61,7 +63,7 @@ func runTrackedNode(t *testing.T, test func(*testing.T, *trackedNode)) {
 			return protocol.Instant{Monotonic: time.Since(startedAt), UnixNanos: time.Now().UnixNano() + node.clockOffset.Load()}
 		})
 		node.feed.SetStoredHead(protocol.Header{})
-		node.Tracker = freshness.NewTracker(freshness.Config{Trust: trust, Feed: node.feed, Stamps: node.pool})
+		node.Tracker = freshness.NewTracker(freshness.Config{Trust: trust, Feed: node.feed, Stamps: node.pool, IsClockSlow: func(protocol.Instant) bool { return node.isClockSlow.Load() }})
 		go node.RunTasks(t.Context())
 		test(t, node)
 	})
@@ -111,6 +113,26 @@ func TestLiarCannotKeepPartitionedNodeCurrent(t *testing.T) {
 			require.Greater(t, age, 8*time.Second, "a clock that is slow by the delay must not lower the proved age")
 			node.runSlots(1, 8*time.Second)
 		}
+	})
+}
+
+// Liars delay the batches by the error of the node's clock, and forge clock replies that agree with it.
+func TestOnlyCertifiedNonceClearsSlowClock(t *testing.T) {
+	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+		const delay = 3 * time.Second
+		node.clockOffset.Store(int64(-delay))
+		node.isClockSlow.Store(true)
+		node.runSlots(16, delay)
+		node.isClockSlow.Store(false)
+		for range 40 {
+			require.True(t, node.GetState().IsStale)
+			node.runSlots(1, delay)
+		}
+		time.Sleep(2 * delay)
+		node.clockOffset.Store(0)
+		node.runSlots(4, 0)
+		require.Zero(t, node.runSlots(4, 0), "a nonce has confirmed the corrected clock")
+		require.False(t, node.GetState().IsStale)
 	})
 }
 
@@ -189,5 +211,16 @@ func TestCalibratedClockHidesNoLag(t *testing.T) {
 			age := time.Since(time.UnixMilli(node.feed.GetSnapshot().Latest.Header.TimeUnixMillis))
 			require.True(t, age < 2250*time.Millisecond || node.GetState().IsStale, "age=%s", age)
 		}
+	})
+}
+
+// Expected failure: without a sample of an honest clock, the node has the inputs of one whose clock and batches are timely.
+func TestKnownIssueUnsampledSlowClockHidesEqualLag(t *testing.T) {
+	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+		const delay = 3 * time.Second
+		node.clockOffset.Store(int64(-delay))
+		node.runSlots(16, delay)
+		knownissue.RequireReproduced(t, !node.GetState().IsStale)
+		time.Sleep(2 * delay)
 	})
 }

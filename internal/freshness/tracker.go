@@ -28,6 +28,8 @@ type Config struct {
 	Stamps *stamp.Pool
 	// IsClockSuspect, if set, reports that the wall clock may be slow. It is called concurrently and must not block.
 	IsClockSuspect func(now protocol.Instant) bool
+	// IsClockSlow, if set, reports likewise that the peers' clocks show it to be slow. Their later replies may be forged, so only a certified nonce revokes that.
+	IsClockSlow func(now protocol.Instant) bool
 }
 
 // Tracker measures the ages of a node's latest batch. It is safe for concurrent use.
@@ -38,6 +40,8 @@ type Tracker struct {
 	provedAt atomic.Pointer[protocol.Instant]
 	// calibration is the most precise recent one, or nil.
 	calibration atomic.Pointer[calibration]
+	// wasClockSlow is set from a report of IsClockSlow until a certified nonce confirms the wall clock.
+	wasClockSlow atomic.Bool
 	// proofMutex serializes the writers of provedAt and calibration.
 	proofMutex sync.Mutex
 	// requestedUntil is the monotonic time until which a caller needs a proved age.
@@ -60,7 +64,7 @@ func (tracker *Tracker) getParameters() protocol.Parameters {
 func (tracker *Tracker) GetState() State {
 	snapshot, now := tracker.config.Feed.GetSnapshot(), tracker.config.Feed.ReadClock()
 	ages := Ages{Learned: now.Monotonic - snapshot.AdvancedAt, Certified: UnknownAge, Proved: tracker.measureProvedAge(now)}
-	if snapshot.Latest != nil && (tracker.config.IsClockSuspect == nil || !tracker.config.IsClockSuspect(now)) {
+	if tracker.isClockTrusted(now) && snapshot.Latest != nil {
 		ages.Certified = time.Unix(0, now.UnixNanos).Sub(time.UnixMilli(snapshot.Latest.Header.TimeUnixMillis))
 	}
 	if held := tracker.calibration.Load(); snapshot.Latest != nil && held.isValid(now, tracker.getParameters()) {
@@ -70,6 +74,14 @@ func (tracker *Tracker) GetState() State {
 	state.NeedsProof = state.NeedsProof && snapshot.Latest != nil
 	state.Batch = tracker.config.Feed.GetSnapshotBatch(snapshot)
 	return state
+}
+
+func (tracker *Tracker) isClockTrusted(now protocol.Instant) bool {
+	if isSlow := tracker.config.IsClockSlow; isSlow != nil && isSlow(now) {
+		tracker.wasClockSlow.Store(true)
+		return false
+	}
+	return !tracker.wasClockSlow.Load() && (tracker.config.IsClockSuspect == nil || !tracker.config.IsClockSuspect(now))
 }
 
 // GetLastTimelyBatch returns the latest batch with which the node was current or idle. Later ones arrived steadily, but late.
@@ -170,6 +182,11 @@ func (tracker *Tracker) recordProof(drawnAt protocol.Instant, certifiedUnixMilli
 	defer tracker.proofMutex.Unlock()
 	if previous := tracker.provedAt.Load(); previous == nil || previous.Monotonic < drawnAt.Monotonic {
 		tracker.provedAt.Store(&drawnAt)
+	}
+	// Certified time was at most certifiedUnixMillis at drawnAt, so the difference bounds how slow the wall clock is now.
+	now := tracker.config.Feed.ReadClock()
+	if (&calibration{drawnAt, certifiedUnixMillis}).measureSince(now, now.GetUnixMillis()) <= ComputeStaleTimeout(tracker.getParameters())/2 {
+		tracker.wasClockSlow.Store(false)
 	}
 	// The replacement at half the lifetime leaves the other half for a run of late nonces.
 	held := tracker.calibration.Load()

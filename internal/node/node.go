@@ -264,7 +264,7 @@ func (n *node) createEngine() error {
 	}
 	n.services.clockMonitor = health.NewClockMonitor(n.trust, n.clock, n.links)
 	n.services.freshness = freshness.NewTracker(freshness.Config{
-		Trust: n.trust, Feed: n.feed, Stamps: n.stamps, IsClockSuspect: n.services.clockMonitor.IsClockSuspect,
+		Trust: n.trust, Feed: n.feed, Stamps: n.stamps, IsClockSuspect: n.services.clockMonitor.IsClockSuspect, IsClockSlow: n.services.clockMonitor.IsClockSlow,
 	})
 	n.status = health.NewBoard(n.identity.ID, n.clock, n.engine.Engine, n.services.freshness)
 	n.services.seals = signing.NewSeals(n.engine)

@@ -3,6 +3,7 @@ package observer_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
@@ -62,6 +64,20 @@ func TestBundleImportKeepsEveryAuthenticCertificate(t *testing.T) {
 			require.ErrorIs(t, err, test.expectedErr)
 		})
 	}
+}
+
+// Expected failure: leaked keys could have appended the same batches to an authentic bundle (journal/bug-bundle-import-drops-certificates.md).
+func TestKnownIssueOldBundleImportFailsAfterCheckpoint(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	chain := network.BuildChain(12, backdateHeaders(protocol.RetentionTime+time.Hour))
+	bundle := exportBundle(t, audit.Source{History: startSource(t, network, chain).Archive}, document.ExportRequest{ToBatch: 10, CheckpointBatch: 10})
+	configuration := newConfig(t, apitest.BuildGenesis(network))
+	_, err := observer.ImportBundle(t.Context(), configuration, bundle, chain[9].Header.ComputeHash())
+	knownissue.RequireReproduced(t, errors.Is(err, observer.ErrIncomplete))
+	result, err := observer.ImportBundle(t.Context(), configuration, bundle, chain[11].Header.ComputeHash())
+	require.NoError(t, err, "control: the checkpoint is the last header")
+	require.EqualValues(t, 12, result.LatestBatch)
 }
 
 func TestBundleImportKeepsProofOfConvictionBeforeBackup(t *testing.T) {

@@ -109,6 +109,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 			fetchHandovers(ctx, sources)
 			for _, s := range sources {
 				tasks.Go(func() { s.runFollower(ctx) })
+				tasks.Go(func() { s.runCatchUpChecks(ctx) })
 				tasks.Go(func() { s.runShortRepairs(ctx) })
 				tasks.Go(func() { s.runProofRepairs(ctx) })
 			}
@@ -138,7 +139,7 @@ func (s *store) computeStatus(state freshness.State) api.NodeStatus {
 	if latest := s.latest.Load(); latest != nil {
 		status.Batch, status.Round = latest.Header.Batch, latest.VoteRound+1
 	}
-	status.IsCatchingUp, status.MayLackDeliveredBatch = state.IsStale && !s.hasFetchedLatest.Load(), !s.wasCurrent.Load()
+	status.IsCatchingUp, status.MayLackDeliveredBatch = state.IsStale && !s.hasCaughtUp(), !s.wasCurrent.Load()
 	switch {
 	case s.isForked.Load():
 		status.State, status.Reason, status.IsForked = document.StateHalted, reasonFork, true

@@ -143,8 +143,7 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		}
 	}
 	batchErr := s.fetchHighestBatch(ctx, min(status.Batch, archive.MaxBatch))
-	// Only a member that has recovered shows that no batch exists: any other source may be starting too.
-	if batchErr == nil && (status.Batch > 0 || status.Member != document.NoMember && status.State != document.StateRecovering) && !s.store.hasFetchedLatest.Swap(true) {
+	if batchErr == nil && hasCaughtUp(status) && !s.store.hasFetchedLatest.Swap(true) {
 		s.store.feed.NotifyArchiveChanged()
 	}
 	s.fetchMissingHandover(ctx)
@@ -159,6 +158,21 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		s.store.addProof(proof.GetDecoded())
 	}
 	return batchErr
+}
+
+// hasCaughtUp reports whether status.Batch is the latest that its node can learn of. Earlier releases omit IsCatchingUp,
+// so only a member that has recovered shows that no batch exists.
+func hasCaughtUp(status *document.Status) bool {
+	return !status.IsCatchingUp && (status.Batch > 0 || status.Member != document.NoMember && status.State != document.StateRecovering)
+}
+
+// runCatchUpChecks asks a source that was catching up again, until the observer has caught up. In a stall its stream shows no end of that.
+func (s *source) runCatchUpChecks(ctx context.Context) {
+	for channels.WaitForDelay(ctx, maxRetryDelay) && !s.store.hasCaughtUp() {
+		if status := s.status.Load(); status.State != "" && !hasCaughtUp(status) {
+			s.reportError(ctx, s.fetchLatest(ctx))
+		}
+	}
 }
 
 // fetchMissingHandover fetches the member set to which the latest batch hands over. No later batch may follow, and a restore needs that set.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -34,15 +34,43 @@ func (running *runningObserver) waitForStall(t *testing.T, batch uint64) {
 	})
 }
 
+// requireCatchUpUntil requires that the observer, at batch, is catching up before endSilence and not after it.
+func (running *runningObserver) requireCatchUpUntil(t *testing.T, batch uint64, endSilence func()) {
+	const path, refusal = "/v1/time?nonce=00&wait=10ms", "has not yet learned the current batch"
+	running.waitForStall(t, batch)
+	// After four periods the observer is idle, which alone would end its catch-up.
+	time.Sleep(2500 * time.Millisecond)
+	require.Contains(t, running.fetchAnswer(t, path), refusal)
+	endSilence()
+	waitUntil(t, func(t *assert.CollectT) {
+		answer := running.fetchAnswer(t, path)
+		require.NotContains(t, answer, "catching-up")
+		require.NotContains(t, answer, "invalid-parameter")
+	})
+	running.waitForStall(t, 5)
+}
+
 func TestObserverIsCatchingUpUntilSourceHasAnswered(t *testing.T) {
 	t.Parallel()
 	network := newNetwork()
 	source := startSource(t, network, network.BuildChain(5, nil))
-	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return true })))
-	// After four periods the observer is idle, which alone would end its catch-up.
-	running.waitForStall(t, 0)
-	time.Sleep(2500 * time.Millisecond)
-	require.Contains(t, running.fetchAnswer(t, "/v1/time?nonce=00"), "catching-up")
+	var isAnswering atomic.Bool
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return !isAnswering.Load() })))
+	running.requireCatchUpUntil(t, 0, func() { isAnswering.Store(true) })
+}
+
+func TestObserverIsCatchingUpUntilRestartedSourceHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	genesis, source := apitest.BuildGenesis(network), startSource(t, network, network.BuildChain(5, nil))
+	configuration := newConfig(t, genesis, source.URL)
+	upstream := startObserver(t, configuration)
+	upstream.waitForStall(t, 5)
+	upstream.stop()
+	var isAnswering atomic.Bool
+	configuration.NodeURLs = []string{startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return !isAnswering.Load() })}
+	running := startObserver(t, newConfig(t, genesis, startObserver(t, configuration).url))
+	running.requireCatchUpUntil(t, 5, func() { isAnswering.Store(true) })
 }
 
 func TestObserverIsCatchingUpBehindStartingObserver(t *testing.T) {
@@ -54,26 +82,6 @@ func TestObserverIsCatchingUpBehindStartingObserver(t *testing.T) {
 	running.waitForStall(t, 0)
 	time.Sleep(2500 * time.Millisecond)
 	require.Contains(t, running.fetchAnswer(t, "/v1/time?nonce=00"), "has not yet learned the current batch")
-}
-
-// Expected failure: a source that is catching up has the status of one in a stalled network.
-func TestKnownIssueRestartedSourceEndsCatchUpOfObserver(t *testing.T) {
-	t.Parallel()
-	network := newNetwork()
-	genesis, source := apitest.BuildGenesis(network), startSource(t, network, network.BuildChain(5, nil))
-	configuration := newConfig(t, genesis, source.URL)
-	upstream := startObserver(t, configuration)
-	upstream.waitForStall(t, 5)
-	upstream.stop()
-	configuration.NodeURLs = []string{startFilter(t, source.URL, func(http.ResponseWriter, *http.Request) bool { return true })}
-	upstream = startObserver(t, configuration)
-	running := startObserver(t, newConfig(t, genesis, upstream.url))
-	running.waitForStall(t, 5)
-	isCatchingUp := func(running *runningObserver) bool {
-		return strings.Contains(running.fetchAnswer(t, "/v1/time?nonce=00"), "has not yet learned the current batch")
-	}
-	knownissue.RequireReproduced(t, assert.Eventually(new(assert.CollectT), func() bool { return !isCatchingUp(running) }, time.Minute, 100*time.Millisecond))
-	require.True(t, isCatchingUp(upstream))
 }
 
 func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {

@@ -45,7 +45,7 @@ type store struct {
 	reportFailure func(error)
 	latest        atomic.Pointer[protocol.LeaderCertificate]
 	isForked      atomic.Bool
-	// hasFetchedLatest means that this process has stored the latest batch of a source, and wasCurrent that it has been current.
+	// hasFetchedLatest means that this process has stored the latest batch of a source that has caught up, and wasCurrent that it has been current.
 	hasFetchedLatest, wasCurrent atomic.Bool
 	// missingProofCount counts the convictions up to latest that no stored proof supports.
 	missingProofCount atomic.Uint64
@@ -144,6 +144,8 @@ func (s *store) countMissing() uint64 {
 	}
 	return count
 }
+
+func (s *store) hasCaughtUp() bool { return s.hasFetchedLatest.Load() || s.wasCurrent.Load() }
 
 // watchFreshness returns once it has set wasCurrent, or when ctx ends.
 func (s *store) watchFreshness(ctx context.Context, tracker *freshness.Tracker) {

@@ -112,6 +112,9 @@ func (signer *Signer) signToken(token *Token, request *request) ([]byte, error) 
 	leafDigest := sha256.Sum256(signer.chain[0].Raw)
 	attribute := pkcs7.Attribute{Type: signingCertificateV2OID, Value: signingCertificateV2{[]certificateID{{leafDigest[:]}}}}
 	options := pkcs7.SignerInfoConfig{ExtraSignedAttributes: []pkcs7.Attribute{attribute}, SkipCertificates: !request.NeedsCertificates}
+	if !request.NeedsCertificates {
+		options.ExtraSignedAttributes = append(options.ExtraSignedAttributes, pkcs7.Attribute{Type: certificateOID, Value: signer.chain[0].Raw})
+	}
 	if err := signed.AddSignerChain(signer.chain[0], signer.key, signer.chain[1:], options); err != nil {
 		return nil, err
 	}

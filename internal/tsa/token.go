@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/sha256"
+	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"errors"
@@ -32,6 +33,8 @@ var (
 	policyOID = slices.Concat(rootOID, []int{1})
 	// receiptOID is the extension whose value is a receipt document, as a UTF8String.
 	receiptOID = slices.Concat(rootOID, []int{2})
+	// certificateOID is the signed attribute that holds the signer's certificate if the request excludes the field of certificates.
+	certificateOID = slices.Concat(rootOID, []int{3})
 )
 
 var algorithmOIDs = map[crypto.Hash]asn1.ObjectIdentifier{
@@ -62,9 +65,19 @@ type Token struct {
 	Receipt []byte
 }
 
-// ParseToken decodes a TimeStampResp, or the bare TimeStampToken that a signed file embeds. If the token includes its
-// signer's certificate, the signature must be intact. That certificate need not be trusted or current.
-func ParseToken(data []byte) (*Token, error) {
+// ErrNoCertificate reports a token whose signature cannot be checked, because it has no certificate.
+var ErrNoCertificate = errors.New("the RFC 3161 token has no certificate, so its signature cannot be checked")
+
+// SignatureCheck selects how [ParseToken] checks a signature. The zero value uses the token's own certificate, which need not be trusted or current.
+type SignatureCheck struct {
+	// Certificates, unless it is empty, must include the signer's.
+	Certificates []*x509.Certificate
+	// IsOptional admits a token that has no certificate.
+	IsOptional bool
+}
+
+// ParseToken decodes a TimeStampResp, or the bare TimeStampToken that a signed file embeds.
+func ParseToken(data []byte, check SignatureCheck) (*Token, error) {
 	if len(data) > MaxTokenSize {
 		return nil, fmt.Errorf("the token is larger than %d bytes", MaxTokenSize)
 	}
@@ -75,8 +88,10 @@ func ParseToken(data []byte) (*Token, error) {
 	if outer.First.Tag == asn1.TagInteger {
 		return nil, errors.New("the file begins like a time-stamp request, expected the authority's response")
 	}
-	content, err := readSignedContent(data, outer.First.Tag == asn1.TagOID)
-	if err != nil {
+	content, err := readSignedContent(data, outer.First.Tag == asn1.TagOID, check)
+	if errors.Is(err, ErrNoCertificate) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("expected an RFC 3161 token: %.200q", err.Error())
 	}
 	return decodeTokenInfo(content)
@@ -91,7 +106,7 @@ func unmarshalExactly(data []byte, value any) error {
 }
 
 // readSignedContent returns the TSTInfo in a response, or in a token if isBare is set.
-func readSignedContent(data []byte, isBare bool) ([]byte, error) {
+func readSignedContent(data []byte, isBare bool, check SignatureCheck) ([]byte, error) {
 	if !isBare {
 		var parsed response
 		if err := unmarshalExactly(data, &parsed); err != nil {
@@ -110,12 +125,26 @@ func readSignedContent(data []byte, isBare bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(signed.Certificates) == 0 {
+	var embedded []byte
+	switch {
+	case len(check.Certificates) > 0:
+		signed.Certificates = check.Certificates
+	case len(signed.Certificates) > 0:
+	case signed.UnmarshalSignedAttribute(certificateOID, &embedded) == nil:
+		if signed.Certificates, err = x509.ParseCertificates(embedded); err != nil {
+			return nil, err
+		}
+	case check.IsOptional:
 		return signed.Content, checkContentDigest(signed)
+	default:
+		return nil, ErrNoCertificate
 	}
 	// Package pkcs7 compares the validity with signingTime, the clock of the authority's host. Only the receipt's time counts.
-	for _, certificate := range signed.Certificates {
-		certificate.NotBefore, certificate.NotAfter = time.Time{}, time.Unix(1<<40, 0)
+	signed.Certificates = slices.Clone(signed.Certificates)
+	for index, certificate := range signed.Certificates {
+		copied := *certificate
+		copied.NotBefore, copied.NotAfter = time.Time{}, time.Unix(1<<40, 0)
+		signed.Certificates[index] = &copied
 	}
 	return signed.Content, signed.Verify()
 }

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/big"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,7 +25,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -80,16 +81,16 @@ func TestTokenHasCertifiedMillisecondsAndBindsEachField(t *testing.T) {
 		assert.Equal(t, 1250*time.Millisecond, parsed.Accuracy)
 		assert.Equal(t, "0", parsed.Nonce.String())
 
-		token, err := ParseToken(encoded)
+		token, err := ParseToken(encoded, SignatureCheck{})
 		require.NoError(t, err)
-		bare, err := ParseToken(parsed.RawToken)
+		bare, err := ParseToken(parsed.RawToken, SignatureCheck{})
 		require.NoError(t, err)
 		assert.Equal(t, token, bare)
 		receipts, _ := buildReceipts(t.Context(), token.computeDigest())
 		assert.Equal(t, document.Encode(receipts[0]), token.Receipt)
 		require.NoError(t, token.CheckReceipt(receipts[0]))
 
-		repeated, err := ParseToken(server.exchangeRequest(t, buildRequest(algorithm)))
+		repeated, err := ParseToken(server.exchangeRequest(t, buildRequest(algorithm)), SignatureCheck{})
 		require.NoError(t, err)
 		require.ErrorContains(t, repeated.CheckReceipt(receipts[0]), "not for", "a replayed receipt of the same imprint")
 		for expected, editToken := range map[string]func(*Token){
@@ -170,7 +171,7 @@ func FuzzParseToken(f *testing.F) {
 	request.Certificates = false
 	f.Add(server.exchangeRequest(f, request))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if token, err := ParseToken(data); err == nil {
+		if token, err := ParseToken(data, SignatureCheck{}); err == nil {
 			require.Len(t, token.Imprint, token.Algorithm.New().Size())
 		}
 	})
@@ -194,7 +195,7 @@ func TestResponsesFollowRFC3161(t *testing.T) {
 	}
 	require.NoError(t, unmarshalExactly(granted.Token.FullBytes, &token))
 	require.Len(t, token.Fields, 4, "the certificates must be absent")
-	_, err := ParseToken(granted.Token.FullBytes)
+	_, err := ParseToken(granted.Token.FullBytes, SignatureCheck{})
 	require.NoError(t, err)
 
 	_, refused := exchange(1, asn1.ObjectIdentifier{2, 16, 840, 1, 101, 3, 4, 2, 8})
@@ -207,7 +208,7 @@ func TestTokenIsValidWhateverTheClockOfItsHost(t *testing.T) {
 	server := newTestAuthority(t, buildReceipts, func(c *x509.Certificate) {
 		c.NotBefore, c.NotAfter = certifiedTime.Add(-2*time.Hour), certifiedTime.Add(time.Second)
 	})
-	_, err := ParseToken(server.exchangeRequest(t, buildRequest(crypto.SHA256)))
+	_, err := ParseToken(server.exchangeRequest(t, buildRequest(crypto.SHA256)), SignatureCheck{})
 	require.NoError(t, err)
 }
 
@@ -219,14 +220,14 @@ func fetchResponseWithoutCertificate(t *testing.T) []byte {
 
 func TestAlteredTokenIsRefusedWithoutCertificate(t *testing.T) {
 	encoded := fetchResponseWithoutCertificate(t)
-	content, err := readSignedContent(encoded, false)
+	content, err := readSignedContent(encoded, false, SignatureCheck{})
 	require.NoError(t, err)
 	statusOffset, contentOffset := bytes.Index(encoded, []byte{0x30, 3, 2, 1, 0})+4, bytes.Index(encoded, content)
 	for offset := range encoded {
 		if offset == statusOffset || offset >= contentOffset && offset < contentOffset+len(content) {
 			altered := bytes.Clone(encoded)
 			altered[offset] ^= 0xff
-			_, err := ParseToken(altered)
+			_, err := ParseToken(altered, SignatureCheck{IsOptional: true})
 			require.Error(t, err, "offset=%d", offset)
 		}
 	}
@@ -246,9 +247,35 @@ func TestAlteredTokenIsRefusedWithoutCertificate(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSignatureOfTokenWithoutCertificateIsUnchecked(t *testing.T) {
+func TestSignatureIsCheckedWithoutFieldOfCertificates(t *testing.T) {
 	encoded := fetchResponseWithoutCertificate(t)
 	encoded[len(encoded)-1] ^= 1
-	_, err := ParseToken(encoded)
-	knownissue.RequireReproduced(t, err == nil)
+	_, err := ParseToken(encoded, SignatureCheck{IsOptional: true})
+	require.Error(t, err)
+}
+
+// Commit a5c6ce3f has issued the token.
+func TestTokenOfEarlierReleaseNeedsCertificateOrConsent(t *testing.T) {
+	encoded, err := os.ReadFile("testdata/without-certificate.tsr")
+	require.NoError(t, err)
+	certificates, err := config.LoadCertificates("testdata/authority.pem")
+	require.NoError(t, err)
+	_, err = ParseToken(encoded, SignatureCheck{})
+	require.ErrorIs(t, err, ErrNoCertificate)
+	for _, check := range []SignatureCheck{{Certificates: certificates}, {IsOptional: true}} {
+		_, err = ParseToken(encoded, check)
+		require.NoError(t, err)
+	}
+	_, err = ParseToken(newTestAuthority(t, buildReceipts, keepTemplate).exchangeRequest(t, buildRequest(crypto.SHA256)), SignatureCheck{Certificates: certificates})
+	require.Error(t, err, "another authority has signed the token")
+	altered := bytes.Clone(encoded)
+	altered[len(altered)-1] ^= 1
+	_, err = ParseToken(altered, SignatureCheck{Certificates: certificates})
+	require.Error(t, err)
+
+	content, err := readSignedContent(encoded, false, SignatureCheck{IsOptional: true})
+	require.NoError(t, err)
+	altered[bytes.Index(encoded, content)+len(content)-2] ^= 1
+	_, err = ParseToken(altered, SignatureCheck{IsOptional: true})
+	require.ErrorContains(t, err, "signed digest")
 }

@@ -27,6 +27,9 @@ type Links struct {
 	// IsCollecting is set while the engine collects votes, for which it needs a link to every member.
 	IsCollecting atomic.Bool
 
+	// linkedCount is the length of linked.
+	linkedCount atomic.Int64
+
 	mutex  sync.Mutex
 	linked map[protocol.MemberID]struct{}
 	paths  map[protocol.MemberID]wire.Path
@@ -62,6 +65,7 @@ func (links *Links) SetLinked(id protocol.MemberID, isLinked bool) {
 	} else {
 		delete(links.linked, id)
 	}
+	links.linkedCount.Store(int64(len(links.linked)))
 }
 
 func (links *Links) IsLinked(id protocol.MemberID) bool {
@@ -71,11 +75,8 @@ func (links *Links) IsLinked(id protocol.MemberID) bool {
 	return isLinked
 }
 
-func (links *Links) CountPeers() int {
-	links.mutex.Lock()
-	defer links.mutex.Unlock()
-	return len(links.linked)
-}
+// CountPeers takes no lock.
+func (links *Links) CountPeers() int { return int(links.linkedCount.Load()) }
 
 // SamplePeers returns up to count linked members, chosen at random.
 func (links *Links) SamplePeers(count int) []protocol.MemberID {

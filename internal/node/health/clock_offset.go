@@ -107,9 +107,14 @@ func (monitor *ClockMonitor) CheckClock(now consensus.Instant) (offset time.Dura
 }
 
 // IsClockSuspect implements freshness.Config.IsClockSuspect. A slow clock hides an equal lag of the batches.
-// Lying peers can only make the node prove its age.
+// Without a quorum of links, lying peers may supply most samples.
 func (monitor *ClockMonitor) IsClockSuspect(now consensus.Instant) bool {
-	return monitor.areSamplesOutdated.Load() || monitor.getOffset(now) < -freshness.ComputeClockAllowance(monitor.trust.GetLatestVerifier().MemberSet.Parameters)
+	return monitor.areSamplesOutdated.Load() || monitor.links.CountPeers()+1 < monitor.trust.GetLatestVerifier().QuorumSize || monitor.IsClockSlow(now)
+}
+
+// IsClockSlow implements freshness.Config.IsClockSlow.
+func (monitor *ClockMonitor) IsClockSlow(now consensus.Instant) bool {
+	return monitor.getOffset(now) < -freshness.ComputeClockAllowance(monitor.trust.GetLatestVerifier().MemberSet.Parameters)
 }
 
 // expireRequest runs at replyDeadline. One late peer causes a burst, and a burst with mostly late peers outdates the samples.

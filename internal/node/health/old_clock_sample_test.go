@@ -102,3 +102,14 @@ func TestSlowClockHidesNoLag(t *testing.T) {
 	isCurrent := clockStepScenario{memberCount: 4, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second, initialPeerOffset: 4 * time.Second, peerClockStep: 4 * time.Second}.listFreshness()
 	assert.NotContains(t, isCurrent, true)
 }
+
+func TestClockIsSuspectWithoutQuorumOfLinks(t *testing.T) {
+	var now time.Duration
+	survey := newLinkedSurvey(7, protocol.GetDefaultParameters(), &now)
+	monitor := NewClockMonitor(survey.trust, survey.clock, survey.links)
+	for id := range protocol.MemberID(4) {
+		assert.True(t, monitor.IsClockSuspect(protocol.Instant{}), "linkCount=%d", id)
+		survey.links.SetLinked(id+1, true)
+	}
+	assert.False(t, monitor.IsClockSuspect(protocol.Instant{}))
+}

@@ -41,6 +41,8 @@ type Status struct {
 	DatagramBlockedPeerCount int `json:"datagram_blocked_peer_count"`
 	// MissingBatchCount counts the retained batches that the node's archive lacks.
 	MissingBatchCount uint64 `json:"missing_batch_count"`
+	// IsCatchingUp means that the node may still lack batches after Batch that it is about to fetch.
+	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// IsStale is set by a client if the response has [CurrentHeader] with the value false.
 	IsStale bool `json:"-"`
 }
