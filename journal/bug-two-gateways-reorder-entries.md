@@ -13,6 +13,6 @@ Found by a model reviewing changed tests: the assertion of each gateway's order 
   - That restarted gateway signed no shard until it had drained, which never happened if its successor had stopped and seals needed its signature. It now takes over once the successor has been unreachable for 7 s. Test: `RestartedGatewayTakesOverFromStoppedSuccessorThatSealsNeed`.
   - That takeover gave up the rank, so a successor that was only paused went first. The gateway now keeps its draining record beside the active one until it has drained. Test: `TakeoverFromUnreachableSuccessorKeepsOrder`.
   - The wait for an expired record was only in the successor's memory, and also ran while no peer answered. Peers now return such a record, and the wait is 16 batches with a refresh. A gateway that was stopped while it drained thus delays its successor's entries by that much after each start, while peers hold its record. Test: `OutageOfBothGatewaysDuringDrainKeepsOrder`.
-- **What has no fix:** if the old gateway is silent, the new one cannot distinguish a partition from a lost disk. After a lost disk it must take and deliver entries, so in a partition it does too, and overtakes entries that it cannot know. An acknowledgement would have to cover a quorum of disks to change that. The client's remedy is the same in both cases: post again in order.
-- **Test:** the strict assertion of `gateway.TwoGatewaysOfOneFirmLoseAndRepeatNoEntry` failed on 3 of 25 seeds before, and on none of 61 after. Also `gateway.ThreeGatewaysOfOneFirmDeliverInOrderOfAcknowledgement`, and `gateway.KnownIssueEntryOvertakesThoseOfUnreachableGateway` for the remainder.
+- **Superseded:** each timeout above still ended in a wrong order. [A later fix](bug-silent-gateway-is-overtaken.md) has removed them.
+- **Test:** the strict assertion of `gateway.TwoGatewaysOfOneFirmLoseAndRepeatNoEntry` failed on 3 of 25 seeds before, and on none of 61 after. Also `gateway.ThreeGatewaysOfOneFirmDeliverInOrderOfAcknowledgement`.
 - **Cost:** a new gateway's entries wait for the old one's whole backlog. A start takes 7 s instead of about 2 if the previous gateway had another address and is down, or if at most `f` peers answer.

@@ -37,6 +37,7 @@ It needs the firm's node and a network with max_batch_mib above 0, and stops on 
 	configFile := command.Flags().String("config", "", "the gateway's configuration `file`")
 	discardsPending := command.Flags().Bool("discard-pending", false, "drop the pending entries that follow lost ones, or whose outcome peers have pruned, and print their keys")
 	skipsPrunedBatches := command.Flags().Bool("skip-pruned-batches", false, "skip the batches that a third of the members have pruned, although others have not answered")
+	abandonsEarlierGateways := command.Flags().Bool("abandon-earlier-gateways", false, "take and send entries although an earlier gateway of the firm is silent, and may have pending ones")
 	RequireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		signal.Ignore(syscall.SIGHUP)
@@ -51,7 +52,7 @@ It needs the firm's node and a network with max_batch_mib above 0, and stops on 
 		if err := editOptions(&options); err != nil {
 			return err
 		}
-		options.SkipsPrunedBatches = *skipsPrunedBatches
+		options.SkipsPrunedBatches, options.AbandonsEarlierGateways = *skipsPrunedBatches, *abandonsEarlierGateways
 		if *discardsPending {
 			options.DiscardPending = func(key string) { _, _ = fmt.Fprintln(command.OutOrStdout(), key) }
 		}

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,9 +74,11 @@ type Config struct {
 	DiscardPending func(key string)
 	// SkipsPrunedBatches lets the stream skip batches that more than f members have pruned, although others have not answered.
 	SkipsPrunedBatches bool
-	Logger             *slog.Logger
-	FurtherMetrics     []prometheus.Collector
-	Testing            TestOptions
+	// AbandonsEarlierGateways lets entries overtake those of the member's silent earlier gateways.
+	AbandonsEarlierGateways bool
+	Logger                  *slog.Logger
+	FurtherMetrics          []prometheus.Collector
+	Testing                 TestOptions
 }
 
 // TestOptions injects faults and lowers limits. Its zero value is for production.
@@ -99,18 +102,24 @@ type gateway struct {
 	identity  *identity
 	processID uint64
 	server    *httpapi.Server
+	// holdsBackSuccessor is set while the last record that peers may have of this process has peer.RoleDraining.
+	holdsBackSuccessor atomic.Bool
 	// closers run in reverse order, after every goroutine has returned.
 	closers []func() error
 }
 
 // Run returns nil once ctx ends, or the error that needs an operator. It outlasts failures of the node, the peers and the disk.
 func Run(ctx context.Context, config Config) (err error) {
-	lifetime, stop := context.WithCancel(ctx)
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	signing := &core.SigningMonitor{Node: config.Node}
 	gateway := &gateway{config: config, Services: &core.Services{
 		UploadBytesPerSecond: cmp.Or(float64(config.MaxUploadMbit)*1e6/8, math.Inf(1)),
 		Chain:                &chain.Chain{Node: signing}, Signing: signing, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
 	}}
+	defer context.AfterFunc(ctx, func() {
+		defer stop()
+		gateway.waitForDrainReport(lifetime)
+	})()
 	gateway.Metrics.Registry.MustRegister(config.FurtherMetrics...)
 	var serveErr error
 	defer func() {
@@ -267,6 +276,10 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	if err := services.Peers.SetRecord(*gateway.identity.record, gateway.identity.getTLSKey()); err != nil {
 		return err
 	}
+	order, err := gateway.loadOrderState()
+	if err != nil {
+		return err
+	}
 	gateway.closers = append(gateway.closers, func() error { services.Peers.CloseConnections(); return nil })
 	fetcher, batchLeader := fetch.NewFetcher(services, config.Testing.AlwaysRelays), leader.NewLeader(services, config.Testing.AlterProposal)
 	fetcher.SkipsPrunedBatches, services.Chain.FetchPruned = config.SkipsPrunedBatches, fetcher.FetchCertificate
@@ -286,7 +299,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	services.Goroutines.Go(func() { services.Peers.ServePeers(ctx, config.PeerListener) })
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
 	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
-	services.Goroutines.Go(func() { gateway.renewRecords(ctx) })
+	services.Goroutines.Go(func() { gateway.renewRecords(ctx, order) })
 	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
 	services.Goroutines.Go(func() { services.TrackCongestion(ctx) })

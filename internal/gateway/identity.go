@@ -21,6 +21,8 @@ type identity struct {
 	record *peer.Record
 	// isUnchecked is set if the file had no checksum.
 	isUnchecked bool
+	// isRevoked is set if peers hold a later record with another TLS key.
+	isRevoked bool
 }
 
 // Transcode implements [codec.Value].

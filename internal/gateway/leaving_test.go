@@ -166,3 +166,23 @@ func TestFormerMemberProvesItsLastEntries(t *testing.T) {
 		leaver.checkProofs(batches)
 	})
 }
+
+func TestRestartedFormerMemberProvesItsLastEntries(t *testing.T) {
+	const handoverBatch = 24
+	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
+	runCluster(t, clusterOptions{memberCount: 5, edits: edits}, func(c *cluster) {
+		leaver := c.firms[4]
+		// Its node still passes on some later certificates, which it does not report again after a restart.
+		leaver.lastNodeBatch = handoverBatch + 2
+		c.startAndWait(c.firms...)
+		for range 2 {
+			require.Empty(c, leaver.postNewEntries(200, entry.MaxDataSize))
+		}
+		c.waitUntil("the handover is applied", func() bool { return leaver.getStatus().AppliedBatch >= handoverBatch })
+		leaver.stopGateway()
+		leaver.lastNodeBatch = handoverBatch
+		leaver.startGateway()
+		c.waitUntil("the member has left", func() bool { return leaver.getStatus().State == document.GatewayLeft })
+		leaver.checkProofs(leaver.readStream(fmt.Sprint("from_batch=", handoverBatch-8), handoverBatch-2))
+	})
+}

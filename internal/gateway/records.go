@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
-	"math"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
@@ -15,14 +14,8 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-const (
-	// refreshPeriodCount is the timeout, in periods, for the peers' copies of the member's records.
-	refreshPeriodCount = 4
-	// stuckSealCount is the number of seals, while its stream stands still, after which a superseded gateway no longer holds back its successor.
-	stuckSealCount = 32
-	// renewalBatchCount is the number of batches in which an earlier gateway can renew an expired record, once the node signs.
-	renewalBatchCount = 16
-)
+// refreshPeriodCount is the timeout, in periods, for the peers' copies of the member's records.
+const refreshPeriodCount = 4
 
 // recordState belongs to renewRecords.
 type recordState struct {
@@ -30,12 +23,9 @@ type recordState struct {
 	isResuming bool
 	// unreachedSince is when the active gateway first failed to answer a resuming one, or zero.
 	unreachedSince time.Time
-	// missedSealCount counts the headers with a seal since the stream reached appliedBatch.
-	appliedBatch, missedSealCount uint64
-	// awaitedAddress is that of the earlier gateway whose entries this one waits for, or "".
-	awaitedAddress string
-	// signatureCount is that of the node when that gateway's record expired. expiredBatchCount counts the batches with a refresh since the next signature.
-	signatureCount, expiredBatchCount uint64
+	// resumedProcessID is the id that the process had while it was resuming, or 0.
+	resumedProcessID uint64
+	order            *orderState
 }
 
 // signIdentity returns an identity with this process's record for batch, signed by the node.
@@ -43,7 +33,8 @@ type recordState struct {
 // because a former member cannot sign for the one in its backup.
 func (gateway *gateway) signIdentity(ctx context.Context, batch *chain.Batch, role peer.Role) (renewed *identity, err error) {
 	renewed = new(*gateway.identity)
-	if previous := renewed.record; previous == nil || previous.Address != gateway.config.PeerAddress || gateway.hasRotatedSince(previous, batch) {
+	if previous := renewed.record; previous == nil || renewed.isRevoked || previous.Address != gateway.config.PeerAddress || gateway.hasRotatedSince(previous, batch) {
+		renewed.isRevoked = false
 		_, _ = rand.Read(renewed.tlsSeed[:]) // It never fails.
 	}
 	record := &peer.Record{
@@ -65,72 +56,61 @@ func (gateway *gateway) hasRotatedSince(record *peer.Record, batch *chain.Batch)
 
 // renewRecords publishes a record that supersedes those of earlier processes, and keeps it valid until ctx ends.
 // Once it finds the record of a later process, it publishes only secondary records.
-func (gateway *gateway) renewRecords(ctx context.Context) {
-	state := &recordState{isResuming: gateway.IsSuperseded.Load()}
+func (gateway *gateway) renewRecords(ctx context.Context, order *orderState) {
+	gateway.detectLaterRecord(ctx)
+	state := &recordState{isResuming: gateway.IsSuperseded.Load(), order: order}
 	if state.isResuming {
 		gateway.Logger.Warn("this gateway was superseded before its restart, so it takes entries only once its pending ones are final")
-	} else if gateway.identity.record.ProcessID == gateway.processID {
-		gateway.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
 	}
 	for batch := range gateway.Chain.IterateLatest(ctx) {
-		gateway.trackProgress(state, batch)
 		active := gateway.Peers.FindOwnRecords().Active
 		needsRenewal := active.ProcessID == gateway.processID && batch.HasMember(gateway.Member) && gateway.hasRotatedSince(&active, batch)
-		isRefreshed := (needsRenewal || state.awaitedAddress != "") && gateway.refreshRecords(ctx)
+		isRefreshed := (needsRenewal || gateway.hasPublished() && order.needsRefresh()) && gateway.refreshRecords(ctx)
 		records, batch := gateway.Peers.FindOwnRecords(), gateway.Chain.GetLatest()
-		gateway.trackEarlierGateway(state, isRefreshed)
+		isOwnRecord := records.Active.ProcessID == gateway.processID || records.Active.ProcessID == state.resumedProcessID
 		// A record before the fence may be that of a process that has stopped.
 		switch fenceBatch := gateway.FenceBatch.Load(); {
 		case gateway.IsSuperseded.Load() && !state.isResuming:
-		case records.Active.ProcessID != gateway.processID && fenceBatch > 0 && records.Active.Batch >= fenceBatch:
+		case !isOwnRecord && fenceBatch > 0 && records.Active.Batch >= fenceBatch:
 			state.isResuming = false
 			gateway.enterSupersededState(ctx, &records.Active)
 		case state.isResuming && len(gateway.Queue.GetSnapshot().Pending) == 0:
-			state.isResuming, gateway.processID = false, peer.NewProcessID(batch.Number)
+			state.isResuming, state.resumedProcessID, gateway.processID = false, gateway.processID, peer.NewProcessID(batch.Number)
 			gateway.IsSuperseded.Store(false)
 		case gateway.IsSuperseded.Load() && gateway.hasSuccessorStopped(ctx, state):
 			// It signs and leads from now on. It keeps its rank and takes no entries until it has drained, because the successor may return.
 			gateway.IsSuperseded.Store(false)
 		}
+		gateway.trackEarlierGateways(state, records, isRefreshed)
 		if role, isDue := gateway.selectRole(state, batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
 			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, state, batch, role))
 		}
+		gateway.announceDrain(ctx)
 	}
 }
 
-// trackProgress updates state for the latest batch, and logs when this gateway's entries can be overtaken.
-func (gateway *gateway) trackProgress(state *recordState, latest *chain.Batch) {
-	if appliedBatch := gateway.Batches.GetAppliedBatch(); appliedBatch != state.appliedBatch {
-		state.appliedBatch, state.missedSealCount = appliedBatch, 0
-	} else if latest.Header.SealDigest != nil {
-		if state.missedSealCount++; state.missedSealCount == stuckSealCount && gateway.IsSuperseded.Load() {
-			gateway.Logger.Error("this superseded gateway cannot read the stream, so later entries can overtake its pending ones", "applied_batch", appliedBatch)
-		}
-	}
-}
-
-// trackEarlierGateway gives up an earlier gateway that has not renewed its record, although the node signs and peers answer.
-func (gateway *gateway) trackEarlierGateway(state *recordState, isRefreshed bool) {
-	earlier, isExpired := gateway.Peers.FindEarlierDrainingGateway()
-	if earlier == nil {
-		state.awaitedAddress = ""
+// detectLaterRecord asks the peers before this process signs, because the data directory may be a backup, or may not show that it was superseded.
+func (gateway *gateway) detectLaterRecord(ctx context.Context) {
+	stored, period := *gateway.identity.record, gateway.Chain.GetLatest().Parameters.GetPeriod()
+	if gateway.hasPublished() || stored.Role != peer.RoleActive {
 		return
 	}
-	isNew := earlier.Address != state.awaitedAddress
-	if state.awaitedAddress = earlier.Address; isNew {
-		gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", earlier.Address)
+	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*period)
+	defer cancel()
+	for ctx.Err() == nil && gateway.Peers.FindOwnRecords().Active == stored && !gateway.Peers.RefreshOwnRecords(ctx) {
+		channels.WaitForDelay(ctx, period/10)
 	}
-	if isNew || !isExpired {
-		state.signatureCount, state.expiredBatchCount = math.MaxUint64, 0
+	active := gateway.Peers.FindOwnRecords().Active
+	gateway.identity.isRevoked = active.TLSKey != stored.TLSKey
+	if active != stored && active.Address != gateway.config.PeerAddress && len(gateway.Queue.GetSnapshot().Pending) > 0 {
+		gateway.processID = peer.NewProcessID(stored.GetStartBatch())
+		gateway.IsSuperseded.Store(true)
 	}
-	if signatureCount := gateway.Signing.CountSignatures(); isExpired && signatureCount <= state.signatureCount {
-		state.signatureCount = signatureCount
-	} else if isExpired && isRefreshed {
-		if state.expiredBatchCount++; state.expiredBatchCount >= renewalBatchCount {
-			gateway.Logger.Warn("an earlier gateway has stopped reporting, so new entries can overtake its pending ones", "earlier_peer_address", earlier.Address)
-			gateway.Peers.AbandonRecord(earlier)
-		}
-	}
+}
+
+// hasPublished reports whether the gateway's last record has its present process id.
+func (gateway *gateway) hasPublished() bool {
+	return gateway.identity.record.ProcessID == gateway.processID
 }
 
 // computeSilenceTimeout returns the time after which another gateway of the member counts as stopped.
@@ -171,8 +151,10 @@ func (gateway *gateway) enterSupersededState(ctx context.Context, active *peer.R
 func (gateway *gateway) selectRole(state *recordState, batch *chain.Batch, records peer.OwnRecords, isRefreshed bool) (role peer.Role, isDue bool) {
 	switch role = peer.RoleDrained; {
 	case gateway.IsSuperseded.Load() || state.isResuming && records.Active.ProcessID == gateway.processID && (!isRefreshed || !gateway.hasRotatedSince(&records.Active, batch)):
-		if len(gateway.Queue.GetSnapshot().Pending) > 0 && state.missedSealCount < stuckSealCount {
+		if len(gateway.Queue.GetSnapshot().Pending) > 0 {
 			role = peer.RoleDraining
+		} else if state.order.awaitsPredecessorOf(gateway.identity.record) {
+			role = peer.RoleAwaiting
 		}
 	case records.Active.ProcessID != gateway.processID:
 		return peer.RoleActive, true
@@ -193,28 +175,30 @@ func (gateway *gateway) publishRecord(ctx context.Context, state *recordState, b
 	} else if keepsRank := gateway.IsSuperseded.Load() || state.isResuming; keepsRank == (role != peer.RoleActive) {
 		gateway.ReportFailure(core.OperationDisk, gateway.storeIdentity(renewed))
 	}
-	if role == peer.RoleActive && !state.isResuming && gateway.identity.record.ProcessID != gateway.processID {
-		defer gateway.Goroutines.Go(func() { gateway.waitForPredecessor(ctx) })
-	}
 	gateway.identity = renewed
 	return gateway.Peers.SetRecord(*renewed.record, renewed.getTLSKey())
 }
 
-// waitForPredecessor clears AwaitsPredecessor once no earlier gateway of the member takes entries, which those of this one could overtake.
-// It runs once this process has published its first active record. A gateway that has not reported by the timeout counts as stopped.
-func (gateway *gateway) waitForPredecessor(ctx context.Context) {
-	defer gateway.AwaitsPredecessor.Store(false)
+// announceDrain tells the peers that the gateway's last record no longer holds back its successor.
+func (gateway *gateway) announceDrain(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*gateway.Chain.GetLatest().Parameters.GetPeriod())
+	defer cancel()
+	if gateway.identity.record.Role == peer.RoleDraining {
+		gateway.holdsBackSuccessor.Store(true)
+	} else if gateway.holdsBackSuccessor.Load() && gateway.Peers.AnnounceRecord(ctx) {
+		gateway.holdsBackSuccessor.Store(false)
+	}
+}
+
+// waitForDrainReport delays the stop of a superseded gateway that has just delivered its last entry, whose successor would otherwise wait without end.
+func (gateway *gateway) waitForDrainReport(ctx context.Context) {
+	if !gateway.holdsBackSuccessor.Load() || len(gateway.Queue.GetSnapshot().Pending) > 0 {
+		return
+	}
 	latest := gateway.Chain.GetLatest()
-	period := latest.Parameters.GetPeriod()
 	ctx, cancel := context.WithTimeout(ctx, computeSilenceTimeout(latest))
 	defer cancel()
-	for ; ctx.Err() == nil && !gateway.IsSuperseded.Load(); channels.WaitForDelay(ctx, period/2) {
-		isRefreshed := gateway.refreshRecords(ctx)
-		if records := gateway.Peers.FindOwnRecords(); isRefreshed && !records.MayPredecessorTakeEntries() {
-			return
-		}
-	}
-	if records := gateway.Peers.FindOwnRecords(); records.Predecessor != nil && gateway.Lifetime.Err() == nil && !gateway.IsSuperseded.Load() {
-		gateway.Logger.Warn("the member's previous gateway has not reported, so new entries can overtake its pending ones", "previous_peer_address", records.Predecessor.Address)
+	for gateway.holdsBackSuccessor.Load() && ctx.Err() == nil {
+		channels.WaitForDelay(ctx, latest.Parameters.GetPeriod()/10)
 	}
 }

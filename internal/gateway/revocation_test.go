@@ -42,3 +42,20 @@ func TestNewIdentityAndRotationRevokeCopyOfIdentity(t *testing.T) {
 		c.checkStreams()
 	})
 }
+
+func TestRestoredBackupDoesNotReviveRevokedKey(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		owner := c.firms[3]
+		c.startAndWait(c.firms...)
+		batch, backup, copied := c.sealLargeBatch(), owner.copyDisk(), owner.addGateway(owner.copyDisk())
+		owner.stopGateway()
+		require.NoError(c, os.Remove(filepath.Join(owner.config.DataDirectory, "identity")))
+		c.startAndWait(owner)
+		owner.replaceDisk(backup)
+		services := copied.exposeServices()
+		copied.lastNodeBatch = c.chain.latest.GetValue() - 3
+		copied.startGateway()
+		time.Sleep(2 * period)
+		require.Error(c, downloadBatch(services.Load(), batch, time.Second))
+	})
+}

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,11 +15,9 @@ import (
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 // addGateway returns a further gateway of the firm, which is down.
@@ -98,6 +95,7 @@ func TestSupersededGatewayDrainsBesideBusySuccessorAfterPartition(t *testing.T) 
 		c.startAndWait(c.firms...)
 		setConnected(false)
 		require.Empty(c, first.postNewEntries(3, 10))
+		second.config.AbandonsEarlierGateways = true
 		c.startAndWait(second)
 		time.Sleep(70 * period)
 		require.Equal(c, 3, first.getStatus().PendingCount)
@@ -166,6 +164,7 @@ func TestRotationDoesNotReactivateGatewayThatWasCutOff(t *testing.T) {
 		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
 		c.startAndWait(c.firms...)
 		setConnected(false)
+		second.config.AbandonsEarlierGateways = true
 		c.startAndWait(second)
 		// The first gateway learns of the handover late, so its record would be the newer one.
 		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch-1))
@@ -189,7 +188,10 @@ func TestRestartedGatewayTakesOverFromStoppedSuccessorThatSealsNeed(t *testing.T
 		c.waitUntil("the first gateway is superseded", func() bool { return first.getStatus().State == document.GatewaySuperseded })
 		second.stopGateway()
 		first.stopGateway()
-		c.startAndWait(first, c.firms[2])
+		first.startGateway()
+		c.firms[2].startGateway()
+		c.waitUntil("the entry is final", func() bool { return first.getStatus().AppliedBatch > 0 && first.getStatus().PendingCount == 0 })
+		first.abandonEarlierGateways(second)
 		c.checkStreams()
 	})
 }
@@ -209,18 +211,23 @@ func (c *cluster) checkDrain(first, second *firm, expected []string) {
 	require.Equal(c, expected, c.firms[0].listFinalKeys(first.member))
 }
 
+// refuseDials makes the next process of f fail to connect to target.
+func (f *firm) refuseDials(target *firm) {
+	f.config.Testing.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == target.config.PeerAddress {
+			return nil, syscall.ECONNREFUSED
+		}
+		return f.network.dialAddress(ctx, network, address)
+	}
+}
+
 func TestTakeoverFromUnreachableSuccessorKeepsOrder(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
 		expected := c.startDrain(first, second)
 		first.stopGateway()
-		first.config.Testing.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			if address == second.config.PeerAddress {
-				return nil, syscall.ECONNREFUSED
-			}
-			return c.network.dialAddress(ctx, network, address)
-		}
+		first.refuseDials(second)
 		first.startGateway()
 		c.waitUntil("the first gateway has taken over", func() bool { return second.getStatus().State == document.GatewaySuperseded })
 		require.NotZero(c, first.getStatus().PendingCount)
@@ -279,44 +286,5 @@ func TestSigningOutageDuringDrainKeepsOrder(t *testing.T) {
 		first.nodeDelay.Store(0)
 		c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
 		require.Equal(c, append(expected, "later"), second.listFinalKeys(first.member))
-	})
-}
-
-func TestSupersededGatewayWithFullDiskDoesNotBlockSuccessor(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		first := c.firms[3]
-		second := first.addGateway(c.TempDir())
-		var isFull atomic.Bool
-		first.config.Testing.FaultHook = func(diskfault.Operation, string) error {
-			if isFull.Load() {
-				return syscall.ENOSPC
-			}
-			return nil
-		}
-		c.startAndWait(c.firms...)
-		require.Empty(c, first.postNewEntries(1, 1))
-		isFull.Store(true)
-		c.startAndWait(second)
-		_, problem := second.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
-		require.Empty(c, problem)
-		c.waitUntil("the later entry is final", func() bool { return second.getStatus().PendingCount == 0 })
-		require.Equal(c, 1, first.getStatus().PendingCount)
-	})
-}
-
-func TestKnownIssueEntryOvertakesThoseOfUnreachableGateway(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		first := c.firms[1]
-		second := first.addGateway(c.TempDir())
-		c.startAndWait(c.firms...)
-		require.Empty(c, first.postNewEntries(1, 1))
-		first.stopGateway()
-		c.startAndWait(second)
-		_, problem := second.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
-		require.Empty(c, problem)
-		c.waitUntil("the later entry is final", func() bool { return second.getStatus().PendingCount == 0 })
-		c.startAndWait(first)
-		c.waitUntil("the earlier entry is final", func() bool { return first.getStatus().PendingCount == 0 })
-		knownissue.RequireReproduced(t, slices.Equal([]string{"later", first.acknowledged[0].Key}, c.firms[0].listFinalKeys(1)))
 	})
 }

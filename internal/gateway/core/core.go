@@ -70,6 +70,10 @@ type Services struct {
 	IsSuperseded atomic.Bool
 	// AwaitsPredecessor is set while another gateway of Member may still take entries, unless that has superseded this process.
 	AwaitsPredecessor atomic.Bool
+	// HoldsRuns is set while a new data directory may have entries that must follow those of a predecessor.
+	HoldsRuns atomic.Bool
+	// OrderRefusal is nil unless an earlier gateway of Member, whose entries must come first, is silent or delivers none.
+	OrderRefusal atomic.Pointer[error]
 	// RetainingHandoverBatch is the latest scheduled handover that is known to keep Member.
 	RetainingHandoverBatch atomic.Uint64
 	// LastRunBatch is the last batch that can deliver entries of Member, or nil unless that is leaving.

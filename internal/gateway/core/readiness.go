@@ -17,8 +17,8 @@ import (
 type SigningMonitor struct {
 	chain.Node
 
-	mutex          sync.Mutex
-	signatureCount uint64
+	mutex     sync.Mutex
+	hasSigned bool
 	// lastErr is nil after a signature. Otherwise every attempt from firstFailedAt to lastFailedAt has failed.
 	lastErr                     error
 	firstFailedAt, lastFailedAt time.Time
@@ -35,17 +35,10 @@ func (monitor *SigningMonitor) SignForGateway(ctx context.Context, kind protocol
 			monitor.firstFailedAt = monitor.lastFailedAt
 		}
 		if monitor.lastErr = err; err == nil {
-			monitor.signatureCount++
+			monitor.hasSigned = true
 		}
 	}
 	return signature, err
-}
-
-// CountSignatures returns the number of signatures that the node has made for this process.
-func (monitor *SigningMonitor) CountSignatures() uint64 {
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	return monitor.signatureCount
 }
 
 // checkSignatures returns nil if the node has signed for this process, and has not failed to for maxDuration since.
@@ -53,9 +46,9 @@ func (monitor *SigningMonitor) CountSignatures() uint64 {
 func (monitor *SigningMonitor) checkSignatures(maxDuration time.Duration) error {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if duration := monitor.lastFailedAt.Sub(monitor.firstFailedAt); monitor.lastErr != nil && (duration >= maxDuration || monitor.signatureCount == 0) {
+	if duration := monitor.lastFailedAt.Sub(monitor.firstFailedAt); monitor.lastErr != nil && (duration >= maxDuration || !monitor.hasSigned) {
 		return fmt.Errorf("the node has signed nothing for %s: %w", duration.Round(time.Second), monitor.lastErr)
-	} else if monitor.signatureCount == 0 {
+	} else if !monitor.hasSigned {
 		return errors.New("the node has signed nothing since the gateway's start")
 	}
 	return nil
@@ -69,7 +62,7 @@ func (services *Services) CheckProgress() error {
 		return errors.New("the node has reported no certificate")
 	}
 	maxDuration := MaxLagBatchCount * latest.Parameters.GetPeriod()
-	signingErr, streamErr := services.Signing.checkSignatures(maxDuration), services.explainStream()
+	signingErr, streamErr, orderErr := services.Signing.checkSignatures(maxDuration), services.explainStream(), services.OrderRefusal.Load()
 	switch age := time.Since(latest.ReceivedAt); {
 	case age > maxDuration:
 		return fmt.Errorf("the node has reported no certificate for %s after batch=%d, expected one within %s", age.Round(time.Second), latest.Number, maxDuration)
@@ -81,6 +74,8 @@ func (services *Services) CheckProgress() error {
 		return signingErr
 	case !services.HasPassedFence():
 		return cmp.Or(streamErr, fmt.Errorf("gateway has applied_batch=%d, expected a batch from after its start", appliedBatch))
+	case orderErr != nil:
+		return *orderErr
 	case services.AwaitsPredecessor.Load():
 		return errors.New("an earlier gateway of this member may still take entries, or this one was superseded and first delivers its pending ones")
 	case appliedBatch+MaxLagBatchCount < latest.Number:

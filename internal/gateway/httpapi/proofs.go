@@ -72,11 +72,14 @@ func (server *Server) BuildProof(ctx context.Context, number, index uint64) (*en
 	return server.buildProof(ctx, ctx, number, index)
 }
 
-// buildProof waits for batches until waitCtx ends, and for the seal's certificate until ctx ends.
+// buildProof waits for batches until waitCtx ends, and for the node's answers until ctx ends.
 func (server *Server) buildProof(ctx, waitCtx context.Context, number, index uint64) (*entry.Proof, error) {
 	proof, err := server.buildInclusion(waitCtx, number, index)
 	if err != nil {
 		return nil, err
+	}
+	if sealLag := server.Chain.FindVerifier(number).MemberSet.Parameters.SealLag; proof.Descriptor.Batch+uint64(sealLag) > server.Chain.GetLatestNumber() {
+		ctx = waitCtx // After a restart, the node of a former member may never report that certificate again.
 	}
 	recording, _, err := server.Chain.WaitForSeal(ctx, proof.Descriptor.Batch)
 	if errors.As(err, new(*peer.PrunedError)) {

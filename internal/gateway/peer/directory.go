@@ -48,6 +48,8 @@ const (
 	RoleActive Role = iota
 	RoleDraining
 	RoleDrained
+	// RoleAwaiting is that of a secondary gateway whose own predecessor has not reported, and may still take entries.
+	RoleAwaiting
 )
 
 // Record binds a gateway's TLS key and address to its member.
@@ -68,8 +70,10 @@ func NewProcessID(startBatch uint64) uint64 {
 	return startBatch<<processRandomBitCount | rand.Uint64N(1<<processRandomBitCount)
 }
 
-// GetStartBatch returns the argument of [NewProcessID] for the process of record.
-func (record *Record) GetStartBatch() uint64 { return record.ProcessID >> processRandomBitCount }
+// GetStartBatch returns the argument of [NewProcessID] for the process of record, or Batch for the random id of commit a5c6ce3f.
+func (record *Record) GetStartBatch() uint64 {
+	return min(record.ProcessID>>processRandomBitCount, record.Batch)
+}
 
 // Transcode implements [codec.Value].
 func (record *Record) Transcode(c *codec.Codec) {
@@ -125,7 +129,7 @@ type memberRecords struct {
 	active *verifiedRecord
 	// predecessor is the active record before active, if that has another address, and so may be of a process that still runs.
 	predecessor *verifiedRecord
-	// secondaries has one record for each process, the oldest first.
+	// secondaries has one record for each address, the oldest first.
 	secondaries []*verifiedRecord
 }
 
@@ -133,11 +137,11 @@ type memberRecords struct {
 func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecords, isUsed bool) {
 	switch {
 	case added.Role != RoleActive:
-		isSameProcess := func(secondary *verifiedRecord) bool { return secondary.ProcessID == added.ProcessID }
-		if index := slices.IndexFunc(held.secondaries, isSameProcess); index >= 0 && !added.supersedesRecord(held.secondaries[index]) {
+		hasAddress := func(secondary *verifiedRecord) bool { return secondary.Address == added.Address }
+		if index := slices.IndexFunc(held.secondaries, hasAddress); index >= 0 && !added.supersedesRecord(held.secondaries[index]) {
 			return held, false
 		}
-		secondaries := append([]*verifiedRecord{added}, slices.DeleteFunc(slices.Clone(held.secondaries), isSameProcess)...)
+		secondaries := append([]*verifiedRecord{added}, slices.DeleteFunc(slices.Clone(held.secondaries), hasAddress)...)
 		slices.SortStableFunc(secondaries, compareRecords)
 		held.secondaries = secondaries[max(0, len(secondaries)-maxSecondaryCount):]
 		return held, slices.Contains(held.secondaries, added)

@@ -7,8 +7,6 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-func (network *Network) AddRecord(record Record) error { return network.directory.addRecord(record) }
-
 func (network *Network) SetTrust(trust *protocol.TrustStore) { network.directory.trust = trust }
 
 func (network *Network) SetDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) {

@@ -135,8 +135,8 @@ func (network *Network) handleRecords(_ context.Context, request *Request) ([]by
 		held := network.directory.findRecords(request.Sender)
 		records := recordList(network.directory.listValidRecords(held))
 		for _, secondary := range held.secondaries {
-			if secondary.Role == RoleDraining && network.directory.hasExpired(secondary) && !network.directory.hasRetiredKey(secondary) {
-				records = append(records, secondary.Record) // A restarted successor must wait for its renewal.
+			if !slices.Contains(records, secondary.Record) && !network.directory.isMisdated(secondary) {
+				records = append(records, secondary.Record) // A restarted successor needs the last report, however old.
 			}
 		}
 		if predecessor := network.directory.findPredecessor(held); predecessor != nil {

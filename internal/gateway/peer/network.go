@@ -86,8 +86,8 @@ type Network struct {
 	directory  *directory
 	handlers   map[Route]Handler
 	credential atomic.Pointer[credential]
-	// abandonedBatch is that of the last argument of AbandonRecord.
-	abandonedBatch atomic.Uint64
+	// settledBatch is the last argument of SetSettledBatch.
+	settledBatch atomic.Uint64
 
 	mutex sync.Mutex
 	links map[protocol.MemberID]*link

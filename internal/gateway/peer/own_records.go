@@ -26,14 +26,19 @@ func (records OwnRecords) FindSecondary(processID uint64) *Record {
 	return nil
 }
 
-// MayPredecessorTakeEntries is false once that process has signed a secondary record since Active. An earlier one may be from a rotation.
-func (records OwnRecords) MayPredecessorTakeEntries() bool {
-	if records.Predecessor == nil {
-		return false
-	}
-	secondary := records.FindSecondary(records.Predecessor.ProcessID)
-	return secondary == nil || secondary.Batch < records.Active.Batch
+// HasReported reports whether the gateway with the active record predecessor has since signed a secondary record without RoleAwaiting, or has become active again.
+// A secondary record with a newer key that precedes the active one may only have let it ask its peers after a rotation.
+func (network *Network) HasReported(predecessor Record) bool {
+	held := network.directory.findRecords(network.options.Member)
+	resolved, _, err := network.directory.resolveRecord(predecessor)
+	return err == nil && slices.ContainsFunc(append([]*verifiedRecord{held.active}, held.secondaries...), func(later *verifiedRecord) bool {
+		isAwaiting := later.Role == RoleAwaiting && later.GetStartBatch() == predecessor.GetStartBatch()
+		return later.Address == predecessor.Address && later.supersedesRecord(resolved) && !isAwaiting && (later.keySequence == resolved.keySequence || later.Batch >= held.active.Batch)
+	})
 }
+
+// AddRecord verifies a record of an earlier process, and keeps it unless a newer one is known.
+func (network *Network) AddRecord(record Record) error { return network.directory.addRecord(record) }
 
 // ProbeActiveGateway reports whether another gateway of this member answers at the address of the active record.
 func (network *Network) ProbeActiveGateway(ctx context.Context) bool {
@@ -61,31 +66,37 @@ func (network *Network) FindOwnRecords() OwnRecords {
 }
 
 // FindEarlierDrainingGateway returns the last record of another gateway of this member whose pending entries precede this one's, or nil.
-// A record also expires while the node or the peers are down, so it counts until it is passed to AbandonRecord.
+// A record also expires while the gateway, the node or the peers are down, so it still counts unless SetSettledBatch covers its process.
 func (network *Network) FindEarlierDrainingGateway() (earlier *Record, isExpired bool) {
 	own, records, held := network.credential.Load().record, network.FindOwnRecords(), network.directory.findRecords(network.options.Member)
 	ownSecondary := records.FindSecondary(own.ProcessID)
 	isLatest := own.Role == RoleActive && (ownSecondary == nil || ownSecondary.Role != RoleDraining)
 	for _, secondary := range slices.Backward(held.secondaries) {
 		// A process has stopped if a later one listens at its address. One that has taken over from its successor keeps its start batch while it drains.
-		hasStopped := secondary.Address == own.Address || secondary.Address == records.Active.Address && secondary.GetStartBatch() != records.Active.GetStartBatch() ||
-			slices.ContainsFunc(held.secondaries, func(later *verifiedRecord) bool {
-				return later.Address == secondary.Address && later.Batch > secondary.Batch
-			})
+		hasStopped := secondary.Address == own.Address || secondary.Address == records.Active.Address && secondary.GetStartBatch() != records.Active.GetStartBatch()
 		isExpired := network.directory.hasExpired(secondary)
-		if secondary.Role == RoleDraining && !hasStopped && (isLatest || secondary.ProcessID < own.ProcessID) && !network.directory.hasRetiredKey(secondary) &&
-			(!isExpired || secondary.Batch > network.abandonedBatch.Load()) {
+		if secondary.Role == RoleDraining && !hasStopped && (isLatest || secondary.ProcessID < own.ProcessID) && !network.directory.isMisdated(secondary) &&
+			(!isExpired || secondary.GetStartBatch() > network.settledBatch.Load()) {
 			return &secondary.Record, isExpired
 		}
 	}
 	return nil, false
 }
 
-// AbandonRecord makes FindEarlierDrainingGateway ignore the expired records up to that one.
-func (network *Network) AbandonRecord(record *Record) { network.abandonedBatch.Store(record.Batch) }
+// SetSettledBatch makes FindEarlierDrainingGateway ignore the expired records of the processes that have started up to batch.
+func (network *Network) SetSettledBatch(batch uint64) { network.settledBatch.Store(batch) }
 
 // RefreshOwnRecords asks the connected peers for the records of this member, and reports whether more than f of them have answered before ctx ends.
 func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
+	return network.exchangeWithPeers(ctx, nil)
+}
+
+// AnnounceRecord is like RefreshOwnRecords, but sends the record of this gateway.
+func (network *Network) AnnounceRecord(ctx context.Context) bool {
+	return network.exchangeWithPeers(ctx, recordList{network.credential.Load().record})
+}
+
+func (network *Network) exchangeWithPeers(ctx context.Context, records recordList) bool {
 	set := network.options.Trust.GetLatestVerifier().MemberSet
 	missingCount := min(protocol.ComputeFaultLimit(len(set.Members))+1, len(set.Members)-1)
 	if network.CountPeers() < missingCount {
@@ -98,7 +109,7 @@ func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
 		member := set.Members[index].ID
 		if link, active := network.getLink(member), network.directory.findRecords(member).active; member != network.options.Member && active != nil && link.outbound.Load() != nil {
 			requestCount++
-			go func() { answered <- network.exchangeRecords(ctx, link.transport, active.Address, nil) }()
+			go func() { answered <- network.exchangeRecords(ctx, link.transport, active.Address, records) }()
 		}
 	}
 	for ; requestCount > 0 && missingCount > 0; requestCount-- {

@@ -51,7 +51,7 @@ func (sender *sender) canLearnOutcome(batch *chain.Batch) bool {
 // The node signs one run for each batch, so a gateway without peers leaves that to another.
 func (sender *sender) hasTurn(batch *chain.Batch) bool {
 	earlier, _ := sender.Peers.FindEarlierDrainingGateway()
-	return earlier == nil && (batch.Header.Leader == sender.Member || sender.Peers.CountPeers() > 0)
+	return earlier == nil && !sender.HoldsRuns.Load() && (batch.Header.Leader == sender.Member || sender.Peers.CountPeers() > 0)
 }
 
 // waitForFinalBatches lets the run for batch repeat the entries that a leader has just omitted.

@@ -1,0 +1,328 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/diskfault"
+)
+
+// requireWaitsFor requires that f refuses entries for earlier, and says so.
+func (f *firm) requireWaitsFor(earlier *firm) {
+	f.Helper()
+	time.Sleep((core.MaxLagBatchCount + 4) * period)
+	f.requireCatchingUp("peer_address=" + earlier.config.PeerAddress)
+}
+
+// abandonEarlierGateways follows the documented procedure, and then restarts f without the option.
+func (f *firm) abandonEarlierGateways(earlier *firm) {
+	f.Helper()
+	f.requireWaitsFor(earlier)
+	earlier.stopGateway()
+	for _, abandons := range []bool{true, false} {
+		f.stopGateway()
+		f.config.AbandonsEarlierGateways = abandons
+		f.startAndWait(f)
+		f.waitForEmptyQueue()
+	}
+}
+
+func (f *firm) postKey(key string) string {
+	f.Helper()
+	_, problem := f.postEntries(document.PostedEntry{Key: key, Data: []byte{1}})
+	require.Empty(f, problem)
+	return key
+}
+
+// restartRunningGateways makes all peers forget their records.
+func (c *cluster) restartRunningGateways(added ...*firm) {
+	running := slices.DeleteFunc(slices.Concat(c.firms, added), func(f *firm) bool { return f.stopRun == nil })
+	for _, f := range running {
+		f.stopGateway()
+	}
+	for _, f := range running {
+		f.startGateway()
+	}
+}
+
+func TestNoEntryOvertakesThoseOfUnreachableGateway(t *testing.T) {
+	for _, isStopped := range []bool{true, false} {
+		t.Run(fmt.Sprint("isStopped=", isStopped), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first := c.firms[3]
+				second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+				c.startAndWait(c.firms...)
+				setConnected(false)
+				expected := []string{first.postKey("earlier")}
+				if isStopped {
+					first.stopGateway()
+				}
+				second.startGateway()
+				second.requireWaitsFor(first)
+				if isStopped {
+					c.restartRunningGateways(second)
+					second.requireWaitsFor(first)
+					first.startGateway()
+				}
+				setConnected(true)
+				active := map[bool]*firm{true: first, false: second}[isStopped]
+				c.waitUntil("the later process is ready", active.isReady)
+				c.checkDrain(first, second, append(expected, active.postKey("later")))
+			})
+		})
+	}
+}
+
+func TestFirmAbandonsGatewayWhoseDiskIsLost(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		expected := first.postBacklog("a")
+		first.stopGateway()
+		second.startGateway()
+		second.abandonEarlierGateways(first)
+		second.postBacklog("a")
+		second.waitForEmptyQueue()
+		require.Equal(c, expected, second.listFinalKeys(first.member))
+	})
+}
+
+func TestMovedDirectoryAwaitsNoPredecessor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.firms[3]
+		c.startAndWait(c.firms...)
+		for range 3 {
+			require.Empty(c, f.postNewEntries(1, 1))
+			f.stopGateway()
+			f.config.PeerAddress = "next." + f.config.PeerAddress
+			c.startAndWait(f)
+		}
+		c.checkStreams()
+	})
+}
+
+func TestSuccessorWaitsForStoppedDrainingGateway(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		first.stopGateway()
+		second.requireWaitsFor(first)
+		c.restartRunningGateways(second)
+		second.requireWaitsFor(first)
+		first.startGateway()
+		time.Sleep(period)
+		c.checkDrain(first, second, expected)
+	})
+}
+
+func TestSuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		var isFull atomic.Bool
+		first.config.Testing.FaultHook = func(diskfault.Operation, string) error {
+			if isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		c.startAndWait(c.firms...)
+		require.Empty(c, first.postNewEntries(1, 1))
+		isFull.Store(true)
+		c.startAndWait(second)
+		second.postKey("later")
+		second.abandonEarlierGateways(first)
+		require.Contains(c, second.listFinalKeys(first.member), "later")
+	})
+}
+
+func TestGatewayThatIsStoppedAtItsLastEntryReleasesSuccessor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		c.waitUntil("the first gateway has drained", func() bool { return first.getStatus().PendingCount == 0 })
+		second.stopGateway()
+		first.stopGateway()
+		time.Sleep(2 * peer.SecondaryBatchCount * period)
+		c.startAndWait(second)
+		second.waitForEmptyQueue()
+		require.Equal(c, expected, second.listFinalKeys(first.member))
+	})
+}
+
+func TestSigningOutageAcrossRotationKeepsOrder(t *testing.T) {
+	const handoverBatch, outageBatchCount = 20, 80
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
+	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}, editParameters: editParameters}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch-2))
+		first.refuseSignatures(outageBatchCount)
+		// The first gateway is the slower one when the node signs again.
+		first.nodeDelay.Store(int64(period / 2))
+		time.Sleep((outageBatchCount + 3) * period)
+		first.nodeDelay.Store(0)
+		c.checkDrain(first, second, expected)
+	})
+}
+
+func TestGatewayIsNotSupersededByItsOwnTakeover(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startDrain(first, second)
+		first.stopGateway()
+		first.refuseDials(second)
+		first.startGateway()
+		c.waitUntil("the first gateway has taken over", func() bool { return second.getStatus().State == document.GatewaySuperseded })
+		c.waitUntil("the first gateway has drained", func() bool { return first.getStatus().PendingCount == 0 })
+		first.refuseSignatures(4)
+		c.waitUntil("the first gateway is ready", first.isReady)
+	})
+}
+
+func TestSupersededGatewayWithActiveRecordOnItsDiskKeepsItsRank(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second, path := first.addGateway(c.TempDir()), filepath.Join(first.config.DataDirectory, "identity")
+		c.startAndWait(c.firms...)
+		identity, err := os.ReadFile(path)
+		require.NoError(c, err)
+		expected := slices.Concat(first.postBacklog("a"), first.postBacklog("b"))
+		c.startAndWait(second)
+		expected = append(expected, second.postKey("later"))
+		first.stopGateway()
+		// Neither commit a5c6ce3f nor a gateway with a full disk stores a secondary record.
+		require.NoError(c, errors.Join(os.WriteFile(path, identity, 0o600), os.Remove(filepath.Join(first.config.DataDirectory, "earlier_gateways"))))
+		first.startGateway()
+		time.Sleep(period)
+		c.checkDrain(first, second, expected)
+	})
+}
+
+func TestRestartsOfThirdSupersededGatewayKeepOrder(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		gateways := []*firm{c.firms[3]}
+		c.startAndWait(c.firms...)
+		expected := slices.Concat(gateways[0].postBacklog("a"), gateways[0].postBacklog("b"), gateways[0].postBacklog("c"), gateways[0].postBacklog("d"))
+		// The first gateway loses each race for the node's signature.
+		gateways[0].nodeDelay.Store(int64(period / 10))
+		for index := range 3 {
+			gateways = append(gateways, gateways[index].addGateway(c.TempDir()))
+			c.startAndWait(gateways[index+1])
+			expected = append(expected, gateways[index+1].postKey(fmt.Sprint("later", index)))
+		}
+		for range 3 {
+			gateways[2].stopGateway()
+			gateways[2].startGateway()
+			time.Sleep(4 * period)
+		}
+		require.NotZero(c, gateways[0].getStatus().PendingCount)
+		c.checkDrain(gateways[0], gateways[3], expected)
+	})
+}
+
+// The application posts each entry to one of three gateways, and to another only if that refuses it. It repeats no acknowledged entry.
+func TestRandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder(t *testing.T) {
+	// With this seed, a gateway is superseded while it awaits its predecessor. One history takes as long as three of the other random tests.
+	const firstSeed = 25
+	for seed := uint64(firstSeed); seed < firstSeed+(*historyCount+2)/3; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4, seed: seed}, func(c *cluster) {
+				random, gateways := rand.New(rand.NewPCG(seed, 4)), []*firm{c.firms[3]}
+				for index := range 2 {
+					gateways = append(gateways, gateways[index].addGateway(c.TempDir()))
+				}
+				var setConnected []func(bool)
+				for _, f := range gateways {
+					setConnected = append(setConnected, f.interceptDials())
+				}
+				c.startAndWait(c.firms...)
+				var expected []string
+				hasRun := []bool{true, false, false}
+				for step := range 16 {
+					index, action := random.IntN(len(gateways)), random.IntN(4)
+					f := gateways[index]
+					c.Logf("step=%d address=%s action=%d isRunning=%t", step, f.config.PeerAddress, action, f.stopRun != nil)
+					if f.stopRun == nil {
+						f.startGateway()
+					} else if action == 0 {
+						f.stopGateway()
+					} else {
+						setConnected[index](action > 1)
+					}
+					if !hasRun[index] {
+						hasRun[index] = true
+						time.Sleep(6 * period)
+					}
+					for range 1 + random.IntN(20) {
+						time.Sleep(period)
+						posted := make([]document.PostedEntry, 1+random.IntN(2)*20)
+						for offset := range posted {
+							posted[offset] = document.PostedEntry{Key: fmt.Sprint(len(expected) + offset), Data: make([]byte, entry.MaxDataSize)}
+						}
+						for _, index := range random.Perm(len(gateways)) {
+							if gateways[index].isReady() && len(expected) < 25*(step+1) {
+								if _, problem := gateways[index].postEntries(posted...); problem == "" {
+									expected = append(expected, listKeys(posted)...)
+									break
+								}
+							}
+						}
+					}
+				}
+				for index, f := range gateways {
+					if setConnected[index](true); f.stopRun == nil {
+						f.startGateway()
+					}
+					time.Sleep(20 * period)
+				}
+				for _, f := range gateways {
+					c.waitUntil("no entry is pending at "+f.config.PeerAddress, func() bool { return f.getStatus().PendingCount == 0 })
+				}
+				c.waitUntil("one gateway is ready", func() bool { return slices.ContainsFunc(gateways, (*firm).isReady) })
+				require.Equal(c, expected, c.firms[0].listFinalKeys(3))
+			})
+		})
+	}
+}
+
+func TestKnownIssueEntryOvertakesThoseOfForgottenGateway(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+		c.startAndWait(c.firms...)
+		setConnected(false)
+		first.postKey("earlier")
+		first.stopGateway()
+		c.restartRunningGateways()
+		c.startAndWait(second)
+		second.postKey("later")
+		second.waitForEmptyQueue()
+		setConnected(true)
+		c.startAndWait(first)
+		first.waitForEmptyQueue()
+		knownissue.RequireReproduced(t, slices.Equal([]string{"later", "earlier"}, c.firms[0].listFinalKeys(first.member)))
+	})
+}
