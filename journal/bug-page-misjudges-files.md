@@ -12,6 +12,8 @@ Found by a model testing the page in Chromium.
 
 A model testing these fixes forged an encoding with a letter O or `0x`, and passed any DER file as a token. A key `header_hash` now marks a document too, and a token needs its content type. It also passed a proxy's error as `genesis.json`, which now counts as the genesis unless it is an original. Accepting any letters as an encoding would refuse invoices with a base64 attachment again.
 
+A second model stamped a bundle of over 1 MiB, whose receipt was then "for none of the dropped files", because a file that the page did not verify was not hashed either. Every file is hashed now. Its stamped mail, tar file and audit report were "Refused", because they enclosed a certificate. Such an original is "Not checked" now, with the name of its receipt. "Original" would give a forged certificate with one leading character a tick.
+
 **Rejected.** Parsing the file to classify it: a forger then only has to add a trailing comma. Marking a valid certificate beside an unrelated receipt as "Not the original": users drop such sets together, so the receipt says that it matches none.
 
 **Tests.** `web/test/files.test.ts`.

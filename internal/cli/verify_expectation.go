@@ -12,6 +12,8 @@ import (
 // outcomeTypes are the documents that prove the outcome of a batch. A receipt proves none, because anyone can stamp any file.
 var outcomeTypes = []document.Type{document.TypeSeal, document.TypeEntryProof}
 
+func isOutcome(result *verifyResult) bool { return slices.Contains(outcomeTypes, result.Type) }
+
 // expectation describes a document that each verified file must hold. A field with its zero value admits any.
 type expectation struct {
 	original     *originalFile
@@ -39,13 +41,17 @@ func (expected *expectation) checkFlags(command *cobra.Command) error {
 
 // checkResults marks those of results, the documents of one file, that are about the original. If none is the expected document, it refuses all.
 func (expected expectation) checkResults(results []*verifyResult) {
-	// Another document does not make up for a void seal, or for the proof of other data.
-	if index := slices.IndexFunc(results, func(result *verifyResult) bool { return slices.Contains(outcomeTypes, result.Type) }); index >= 0 && expected.documentType == "" {
-		expected.documentType = results[index].Type
+	firstOutcomeIndex := slices.IndexFunc(results, isOutcome)
+	findMismatch := func(result *verifyResult) error {
+		// A document of another kind does not make up for a void seal, or for the proof of other data.
+		if firstOutcomeIndex >= 0 && expected.documentType == "" && !isOutcome(result) {
+			return fmt.Errorf("type=%s, expected %s", result.Type, results[firstOutcomeIndex].Type)
+		}
+		return expected.findMismatch(result)
 	}
-	hasMatch := slices.ContainsFunc(results, func(result *verifyResult) bool { return expected.findMismatch(result) == nil })
+	hasMatch := slices.ContainsFunc(results, func(result *verifyResult) bool { return findMismatch(result) == nil })
 	for _, result := range results {
-		switch err := expected.findMismatch(result); {
+		switch err := findMismatch(result); {
 		case !result.IsValid:
 		case err == nil && expected.original.path != "":
 			result.Summary += "; matches " + expected.original.path

@@ -209,10 +209,10 @@ export interface Expectation extends VerifyOptions {
 
 /** Returns verdicts, those on the documents of one file, with a note on each that stamps or seals fileDigest. If none is the expected document, all are refused. */
 export function matchExpectation(verdicts: readonly Verdict[], { fileDigest, type, batch }: Expectation): Verdict[] {
-  // Another document does not make up for a void seal, or for the proof of other data.
-  const expectedType = type ?? verdicts.flatMap((verdict) => verdict.isValid ? [verdict.type] : []).find((actual) => OUTCOME_TYPES.includes(actual));
+  // A document of another kind does not make up for a void seal, or for the proof of other data.
+  const expectedTypes = type ? [type] : verdicts.flatMap((verdict) => verdict.isValid && OUTCOME_TYPES.includes(verdict.type) ? [verdict.type] : []);
   const matched = verdicts.map((verdict) => verdict.isValid ? computeVerdict(() => {
-    requireCondition(verdict.type === (expectedType ?? verdict.type), `type=${verdict.type}, expected ${expectedType}`);
+    requireCondition(expectedTypes.length === 0 || expectedTypes.includes(verdict.type), `type=${verdict.type}, expected ${expectedTypes[0]}`);
     requireCondition(verdict.batch === (batch ?? verdict.batch), `batch=${verdict.batch}, expected ${batch}`);
     return fileDigest ? requireFileDigest(verdict, fileDigest) : verdict;
   }) : verdict);

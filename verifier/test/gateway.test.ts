@@ -7,8 +7,8 @@ import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { test, type TestContext } from 'node:test';
 import { Client, InvalidAnswerError } from '../src/client/index.js';
-import { verifyDocument, verifyGenesis } from '../src/index.js';
-import { REPOSITORY_DIRECTORY, requireRefused, requireValid } from './support.js';
+import { matchFileDigest, verifyDocument, verifyGenesis } from '../src/index.js';
+import { loadStores, readSample, REPOSITORY_DIRECTORY, requireRefused, requireValid, SAMPLE_DIRECTORY } from './support.js';
 
 const readProofFile = (name: string) => readFileSync(join(REPOSITORY_DIRECTORY, 'testdata/entry-proofs', `${name}.json`));
 const { store } = requireValid(verifyGenesis(readProofFile('genesis')));
@@ -19,6 +19,12 @@ test('an entry proof covers its data, and needs a member set with a gateway', ()
   assert.match(requireValid(verifyDocument(store, readProofFile('proof'), { fileDigest })).summary, /"payment-2" of member 1.* index 2 of batch 1/);
   const plainStore = requireValid(verifyGenesis(readProofFile('genesis-without-gateway'))).store;
   requireRefused(verifyDocument(plainStore, readProofFile('proof-without-gateway')), /max_batch_mib=0/);
+});
+
+test('an original matches an entry proof before or after the seal of other content', () => {
+  const fileDigest = createHash('sha256').update('amount=2').digest();
+  const verdicts = [verifyDocument(loadStores(SAMPLE_DIRECTORY).handovers, Buffer.from(readSample('seal-sealed'))), verifyDocument(store, readProofFile('proof'))];
+  for (const ordered of [verdicts, [...verdicts].reverse()]) assert.deepEqual(matchFileDigest(ordered, fileDigest).map(({ isValid }) => isValid), [true, true]);
 });
 
 test('a change to any field or every seventh encoded byte of an entry proof is refused', () => {

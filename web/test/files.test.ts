@@ -131,6 +131,15 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.deepEqual(await listOutcomes({ "i1.json": await stampContents(url, forged), "i2.json": forged }), ["valid", "refused"]);
   });
 
+  await context.test("a stamped file that encloses a document, or is a large bundle, is neither refused nor denied", async () => {
+    const originals = { "p1.eml": `Subject: batch 2\n\n${certificate}`, "p2.json": `{"changes":[${certificate}]}`, "p3.bundle": "laketon/bundle\x00\x01".padEnd(2 << 20) };
+    const [receipt, ...actual] = await verifyFiles(page, { "p0.json": await stampContents(url, ...Object.values(originals)), ...originals });
+    assert.deepEqual(actual.map(({ outcome }) => outcome), ["failed", "failed", "failed"]);
+    for (const { text } of actual) assert.match(text, /It is the original of "p0.json"/);
+    assert.match(receipt!.text, /It is for the dropped file "p3.bundle"/);
+    assert.deepEqual(await listOutcomes({ "p4.eml": originals["p1.eml"], "p5.json": await stampContents(url, "other") }), ["refused", "valid"]);
+  });
+
   await context.test("an original may share keys and names with a document", async () => {
     const invoice = '{"type":"receipt","invoice":17,"attachment":{"name":"a.pdf","encoded":"JVBERi0x"}}';
     const originals = { "j1.json": invoice, "j2.json": '{"type":"checkpoint","network_id":"visa-eu"}', "genesis.json": '{"chain_id":7}' };

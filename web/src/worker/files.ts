@@ -2,7 +2,7 @@ import { isBundle } from "../../../verifier/src/bundle/records.ts";
 import { decodeText } from "../../../verifier/src/document/text.ts";
 import { MAX_DOCUMENT_SIZE, type TrustStore, type Verdict, verifyBundle, verifyFiles as verifyDocumentFiles, verifySameHistory } from "../../../verifier/src/index.ts";
 import { formatError } from "../format.ts";
-import { compareOriginals } from "./originals.ts";
+import { type CheckedFile, compareOriginals } from "./originals.ts";
 import { readContent, type Trust } from "./trust.ts";
 
 export interface FileVerdict {
@@ -18,7 +18,8 @@ const HANDOVERS_TIMEOUT_MS = 2000;
 const MAX_LINE_COUNT = 20;
 const GENESIS_FILE_NAME = "genesis.json";
 
-type Kind = "genesis" | "checkpoint" | "document" | "token" | "other";
+/** A container, such as a mail, a tar file or a report, encloses a document but is none. */
+type Kind = "genesis" | "checkpoint" | "document" | "container" | "token" | "other";
 
 const DOCUMENT_TYPE_PATTERN = /"type"\s*:\s*"(certificate|round|receipts?|seal|entry_proof|evidence|evidence_list|handovers?)"/i;
 /** The DER object identifier id-ct-TSTInfo of RFC 3161, which follows a token's first few fields. */
@@ -32,6 +33,14 @@ function isJSONObject(text: string): boolean {
   }
 }
 
+function isContainer(text: string): boolean {
+  try {
+    return !DOCUMENT_TYPE_PATTERN.test(JSON.stringify({ type: JSON.parse(text).type }));
+  } catch {
+    return !text.trimStart().startsWith("{");
+  }
+}
+
 /** Only selects the function of verification; the verifier parses the file again, strictly. A malformed document must keep its kind, so this searches the text. */
 async function classifyFile(file: File): Promise<{ kind: Kind; mayBeOriginal: boolean; hasDigest: boolean }> {
   const content = await readContent(file).catch(() => new Uint8Array());
@@ -41,7 +50,7 @@ async function classifyFile(file: File): Promise<{ kind: Kind; mayBeOriginal: bo
   const text = rawText.replace(/\\u(00[0-7][0-9a-f])/gi, (_, code: string) => String.fromCharCode(parseInt(code, 16)));
   const [type, hasEncoding] = [/"type"\s*:\s*"(\w+)"/.exec(text)?.[1], /"encoded"\s*:\s*"[0-9a-f]{32}/i.test(text)];
   if (type !== "checkpoint" && type !== "genesis" && (hasEncoding || /"header_hash"\s*:/.test(text)) && DOCUMENT_TYPE_PATTERN.test(text)) {
-    return { kind: "document", mayBeOriginal: false, hasDigest: /"type"\s*:\s*"(receipt|seal|entry_proof)"/.test(text) };
+    return { kind: isContainer(rawText) ? "container" : "document", mayBeOriginal: false, hasDigest: /"type"\s*:\s*"(receipt|seal|entry_proof)"/.test(text) };
   }
   // The node's genesis must not stand in for an empty or damaged one of the user's.
   const isNamedGenesis = file.name === GENESIS_FILE_NAME;
@@ -93,7 +102,12 @@ export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: 
   const roots = [...genesisFiles, ...checkpointFiles].map(({ file }) => ({ file, verdict: summarizeFile(file.name, loaded.splice(0, 1), "loaded"), claims: [], isDocument: true }));
   const verdicts = roots.map(({ verdict }) => verdict);
   const remainingFiles = files.filter((file) => !roots.some((root) => root.file === file));
-  const reportFailure = (file: File, error: unknown) => verdicts.push({ fileName: file.name, outcome: "failed", text: formatError(error) });
+  const unreadFiles: CheckedFile[] = [];
+  const reportFailure = (file: File, error: unknown) => {
+    const verdict: FileVerdict = { fileName: file.name, outcome: "failed", text: formatError(error) };
+    verdicts.push(verdict);
+    unreadFiles.push({ file, verdict, claims: [], isDocument: true });
+  };
   await trust.loadStore().catch((error) => remainingFiles.forEach((file) => reportFailure(file, error)));
   if (!trust.store || remainingFiles.length === 0) return { verdicts, caveat: "" };
 
@@ -106,9 +120,9 @@ export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: 
     const fileVerdicts = checked[index] ?? [];
     const verdict = summarizeFile(file.name, fileVerdicts, "valid");
     const claims = verdict.outcome === "valid" ? fileVerdicts.flatMap((valid) => (valid.isValid && valid.digests?.length ? [{ digests: valid.digests, summary: valid.summary }] : [])) : [];
-    return { file, verdict, claims, isDocument: kinds.get(file) === "document" };
+    return { file, verdict, claims, isDocument: kinds.get(file) === "document" || kinds.get(file) === "container", isContainer: kinds.get(file) === "container" };
   });
-  await compareOriginals([...roots, ...results]);
+  await compareOriginals([...roots, ...unreadFiles, ...results]);
   // A file of that name that is no original is the user's genesis, such as a failed download.
   if (results.some(({ file, verdict }) => file.name === GENESIS_FILE_NAME && verdict.outcome !== "matched" && kinds.get(file) === "other")) return verifyFiles(trust, files, isNodeReachable, true);
   if ([...kinds.values()].includes("token")) {
