@@ -4,7 +4,7 @@ Listed as a known issue without a fix. A model testing second gateways then show
 
 - **How it showed:** a new gateway gave up a predecessor that was down or cut off after 7 s. It gave up a draining one after a signer's outage of 40 s, which overtook 488 of 600 entries, or after one of 16 s across a rotation.
 - **Cause:** timeouts decided that the earlier gateway's entries were lost. The argument that no fix exists had assumed that the gateway must decide that alone.
-- **Fix:** silence decides nothing. The later gateway refuses entries, names the earlier one, and continues once that reports or the firm passes `--abandon-earlier-gateways`. It stores whom it waits for, so a restart of all peers changes nothing. A gateway that has just drained announces that before it stops.
+- **Fix:** silence decides nothing. The later gateway refuses entries, names the earlier one, and continues once that reports or the firm passes `--abandon-earlier-gateways`. It stores whom it waits for, so a restart of all peers changes nothing. A gateway without pending entries announces that before it stops.
 - **Rejected:** acknowledging entries and holding them. A restart of the first gateway would then rank its older entries after them, and a gateway that is cut off still takes entries for 20 s.
 - **A failed attempt:** a gateway that was superseded while it awaited its predecessor first reported pending entries on that one's behalf. Its successor then took entries, and sent them once the middle gateway had restarted. One of 50 random histories showed it. The middle gateway now has a role of its own, which is no report.
 - **Three further faults,** found by models testing second gateways and upgrades:
@@ -13,5 +13,5 @@ Listed as a known issue without a fix. A model testing second gateways then show
   - A superseded gateway of a5c6ce3f has only an active record on its disk, and restarted as the latest gateway. A start now asks the peers first. Test: `SupersededGatewayWithActiveRecordOnItsDiskKeepsItsRank`.
 - **Test:** `gateway.NoEntryOvertakesThoseOfUnreachableGateway`, `gateway.SuccessorWaitsForStoppedDrainingGateway`, `gateway.SigningOutageAcrossRotationKeepsOrder`, `gateway.RandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder`.
   `SupersededGatewayWithFullDiskDoesNotBlockSuccessor` required the overtaking, and now requires the refusal and the way out.
-- **Cost:** a failover to another address needs the flag, also if the earlier gateway had nothing pending. So does a kill within a batch of a drain's end, unless that gateway starts again. A lying peer can cause the refusal at a start with an empty disk, by replaying an old record that the honest peers have forgotten. A start without peers takes 2 s longer.
+- **Cost:** a failover to another address needs the flag, also if the crashed gateway had nothing pending. So does a kill within a batch of a drain's end, unless that gateway starts again. A lying peer can cause the refusal at a start with an empty disk, by replaying an old record that the honest peers have forgotten. A start without peers takes 2 s longer.
 - **What remains:** a new gateway cannot wait for one that no peer remembers. Storing the records at peers was not attempted.

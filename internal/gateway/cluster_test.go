@@ -114,7 +114,7 @@ func (f *firm) startGateway() {
 	go func() { f.exited <- gateway.Run(ctx, config) }()
 }
 
-// stopGateway is equivalent to a kill, because a gateway writes nothing when it stops.
+// stopGateway is equivalent to a kill for the files, because a gateway writes nothing when it stops. Without pending entries it informs its peers.
 func (f *firm) stopGateway() {
 	if f.stopRun != nil {
 		f.stopRun()

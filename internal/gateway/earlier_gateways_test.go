@@ -105,6 +105,28 @@ func TestFirmAbandonsGatewayWhoseDiskIsLost(t *testing.T) {
 	})
 }
 
+func TestMovesAfterStopWithoutPendingEntriesNeedNoOption(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		current := c.firms[3]
+		other := current.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		var expected []string
+		for index := range 4 {
+			expected = append(expected, current.postKey(fmt.Sprint(index)))
+			if isPlanned := index >= 2; isPlanned {
+				c.startAndWait(other)
+			}
+			c.waitUntil("the gateway has drained", func() bool { return current.getStatus().PendingCount == 0 })
+			current.stopGateway()
+			time.Sleep(2 * peer.SecondaryBatchCount * period)
+			other.stopGateway()
+			c.startAndWait(other)
+			current, other = other, current
+		}
+		require.Equal(c, expected, current.listFinalKeys(current.member))
+	})
+}
+
 func TestMovedDirectoryAwaitsNoPredecessor(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		f := c.firms[3]

@@ -102,8 +102,10 @@ type gateway struct {
 	identity  *identity
 	processID uint64
 	server    *httpapi.Server
-	// holdsBackSuccessor is set while the last record that peers may have of this process has peer.RoleDraining.
-	holdsBackSuccessor atomic.Bool
+	// stopRequest ends before Lifetime. Once reportsStop is set, the goroutine of renewRecords ends Lifetime, with stopGateway.
+	stopRequest context.Context
+	reportsStop atomic.Bool
+	stopGateway context.CancelFunc
 	// closers run in reverse order, after every goroutine has returned.
 	closers []func() error
 }
@@ -116,9 +118,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		UploadBytesPerSecond: cmp.Or(float64(config.MaxUploadMbit)*1e6/8, math.Inf(1)),
 		Chain:                &chain.Chain{Node: signing}, Signing: signing, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
 	}}
+	stopRequest, requestStop := context.WithCancel(lifetime)
+	gateway.stopRequest, gateway.stopGateway = stopRequest, stop
 	defer context.AfterFunc(ctx, func() {
-		defer stop()
-		gateway.waitForDrainReport(lifetime)
+		if requestStop(); !gateway.reportsStop.Load() {
+			stop()
+		}
 	})()
 	gateway.Metrics.Registry.MustRegister(config.FurtherMetrics...)
 	var serveErr error
@@ -299,7 +304,12 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	services.Goroutines.Go(func() { services.Peers.ServePeers(ctx, config.PeerListener) })
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
 	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
-	services.Goroutines.Go(func() { gateway.renewRecords(ctx, order) })
+	gateway.reportsStop.Store(true)
+	services.Goroutines.Go(func() {
+		defer gateway.stopGateway()
+		gateway.renewRecords(gateway.stopRequest, order)
+		gateway.reportStop(ctx, order)
+	})
 	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
 	services.Goroutines.Go(func() { services.TrackCongestion(ctx) })

@@ -85,7 +85,6 @@ func (gateway *gateway) renewRecords(ctx context.Context, order *orderState) {
 		if role, isDue := gateway.selectRole(state, batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
 			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, state, batch, role))
 		}
-		gateway.announceDrain(ctx)
 	}
 }
 
@@ -179,26 +178,26 @@ func (gateway *gateway) publishRecord(ctx context.Context, state *recordState, b
 	return gateway.Peers.SetRecord(*renewed.record, renewed.getTLSKey())
 }
 
-// announceDrain tells the peers that the gateway's last record no longer holds back its successor.
-func (gateway *gateway) announceDrain(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*gateway.Chain.GetLatest().Parameters.GetPeriod())
-	defer cancel()
-	if gateway.identity.record.Role == peer.RoleDraining {
-		gateway.holdsBackSuccessor.Store(true)
-	} else if gateway.holdsBackSuccessor.Load() && gateway.Peers.AnnounceRecord(ctx) {
-		gateway.holdsBackSuccessor.Store(false)
-	}
-}
-
-// waitForDrainReport delays the stop of a superseded gateway that has just delivered its last entry, whose successor would otherwise wait without end.
-func (gateway *gateway) waitForDrainReport(ctx context.Context) {
-	if !gateway.holdsBackSuccessor.Load() || len(gateway.Queue.GetSnapshot().Pending) > 0 {
+// reportStop tells the peers that this gateway has stopped without pending entries, so that no later one waits for it. It follows renewRecords.
+func (gateway *gateway) reportStop(ctx context.Context, order *orderState) {
+	latest, last := gateway.Chain.GetLatest(), *gateway.identity.record
+	hasEntries := func() bool { return len(gateway.Queue.GetSnapshot().Pending) > 0 || gateway.Queue.HasMissingEntries() }
+	if hasEntries() || order.awaitsPredecessorOf(&last) || !gateway.hasPublished() || gateway.Peers.CountPeers() == 0 || gateway.IsFormerMember() {
 		return
 	}
-	latest := gateway.Chain.GetLatest()
-	ctx, cancel := context.WithTimeout(ctx, computeSilenceTimeout(latest))
+	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*latest.Parameters.GetPeriod())
 	defer cancel()
-	for gateway.holdsBackSuccessor.Load() && ctx.Err() == nil {
-		channels.WaitForDelay(ctx, latest.Parameters.GetPeriod()/10)
+	gateway.Queue.RefuseNewKeys(core.ErrStopping)
+	if _, _ = gateway.Queue.AddEntries(ctx, nil, nil); hasEntries() {
+		return
+	}
+	// The node signs one record for each batch. This one has no TLS key, so it extends the life of none.
+	batch, err := gateway.Chain.WaitForLatest(ctx, last.Batch+1)
+	if err != nil {
+		return
+	}
+	record := peer.Record{Member: gateway.Member, Batch: batch.Number, Role: peer.RoleDrained, ProcessID: gateway.processID, Address: gateway.config.PeerAddress}
+	if record.Signature, err = gateway.Chain.SignWithIdentity(ctx, protocol.GatewayRecord, batch.Number, record.ComputeDigest()); err == nil {
+		gateway.Peers.AnnounceRecord(ctx, record)
 	}
 }

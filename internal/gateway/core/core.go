@@ -38,6 +38,7 @@ const (
 var (
 	ErrSuperseded    = errors.New("a newer gateway of this member has started")
 	ErrMemberLeaving = errors.New("an approved change removes this member")
+	ErrStopping      = errors.New("the gateway is stopping")
 )
 
 // Services is safe for concurrent use. Its exported fields do not change once a role has started.

@@ -50,6 +50,7 @@ var problemTypes = map[error]document.ProblemType{
 	queue.ErrFull:         document.ProblemOverloaded,
 	core.ErrSuperseded:    document.ProblemSuperseded,
 	core.ErrMemberLeaving: document.ProblemMemberLeaving,
+	core.ErrStopping:      document.ProblemCatchingUp,
 	store.ErrDamaged:      document.ProblemCatchingUp,
 	store.ErrPruned:       document.ProblemBatchPruned,
 }

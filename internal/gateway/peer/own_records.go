@@ -91,9 +91,9 @@ func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
 	return network.exchangeWithPeers(ctx, nil)
 }
 
-// AnnounceRecord is like RefreshOwnRecords, but sends the record of this gateway.
-func (network *Network) AnnounceRecord(ctx context.Context) bool {
-	return network.exchangeWithPeers(ctx, recordList{network.credential.Load().record})
+// AnnounceRecord is like RefreshOwnRecords, but sends record.
+func (network *Network) AnnounceRecord(ctx context.Context, record Record) {
+	network.exchangeWithPeers(ctx, recordList{record})
 }
 
 func (network *Network) exchangeWithPeers(ctx context.Context, records recordList) bool {
