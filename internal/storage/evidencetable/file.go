@@ -161,6 +161,7 @@ func applyChanges(transaction *bbolt.Tx, loader *pageLoader, changes []record) e
 	}
 	bucket.FillPercent = fillPercent
 	for _, change := range changes {
+		loader.loadsSiblings = change.value == nil
 		err := loader.walkLeaves(change.key, 1, func(page) bool { return false })
 		switch {
 		case err != nil:

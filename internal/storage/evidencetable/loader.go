@@ -37,6 +37,8 @@ type pageLoader struct {
 	// mapping is set for a write. The pages that are locked in it stay in the page cache, which bbolt's mapping shares.
 	mapping   []byte
 	lockCount int
+	// loadsSiblings is set for a deletion, after which bbolt may merge a page with the one before or after it.
+	loadsSiblings bool
 }
 
 // lockPages calls access with a loader of the latest state of descriptor, which is not empty. Its pages stay locked until access returns.
@@ -181,8 +183,7 @@ func (loader *pageLoader) walkSubtree(current page, depth int, key []byte, step 
 	needsMore = true
 	for index := max(0, current.countKeysBefore(buildSuccessor(key))-1); needsMore && 0 <= index && index < current.countElements(); index += step {
 		child, err := loader.loadChild(current, index)
-		// A write may merge a page with the one before or after it.
-		if loader.loaded != nil {
+		if loader.loadsSiblings {
 			_, previousErr := loader.loadChild(current, max(0, index-1))
 			_, nextErr := loader.loadChild(current, min(index+1, current.countElements()-1))
 			err = cmp.Or(err, previousErr, nextErr)
