@@ -5,7 +5,7 @@
 **Cause.** After weeks, every quota is full. A liar's new entry then displaced its own oldest, however young, while other senders' entries of weeks ago stayed. Only old sums gave way.
 
 **Fix.** Any entry over a day old gives way to a younger one: sums first, and then those of the sender that holds the most, down to half of its quota.
-One liar must therefore deliver half of the senders' part within a day. At 300 members that is 2.9 million entries, and its rates admit 2.6 million.
+On a small disk the floor is half of an equal share of what the table holds. One liar must therefore deliver half of the senders' part within a day. At 300 members that is 2.9 million entries, and its rates admit 2.6 million.
 
 **Cost.** An entry over a day old is safe from other senders only within half of its sender's quota, instead of the whole. Before, a liar could already remove any half that it had delivered itself.
 
@@ -17,4 +17,4 @@ One liar must therefore deliver half of the senders' part within a day. At 300 m
 | A lower rate | A liar can send exactly what an honest collector sends, so this gains a small factor and risks honest links. |
 | No floor | 99 liars could then delete every entry over a day old in 40 minutes. |
 
-**Tests.** `evidence.EntriesOverADayOldMakeRoomDownToHalfOfTheirQuota`, `evidence.KnownIssueFullTableLosesHalfToOrdinaryStatements`.
+**Tests.** `evidence.OldEntriesAlsoMakeRoomOnASmallDisk`, `evidence.EntriesOverADayOldMakeRoomDownToHalfOfTheirQuota`, `evidence.KnownIssueFullTableLosesHalfToOrdinaryStatements`.

@@ -163,6 +163,11 @@ func TestValidSumAmongManyForgedOnesOfItsRoundSurvivesRestarts(t *testing.T) {
 	require.Less(t, c.nodes[0].GetStatistics().RecordCount, 25)
 }
 
+func TestChecksOfAnOffenderUseTheTimeThatOtherJobsLeave(t *testing.T) {
+	c := hideAmongForgeries(t, 1200)
+	c.requireProofs(c.faultyMembers)
+}
+
 // Expected failure: only a check of each signature tells the valid one from the others.
 func TestKnownIssueForgeriesDelayProofOfTheirSender(t *testing.T) {
 	c := hideAmongForgeries(t, 2000)
@@ -205,6 +210,21 @@ func TestEntriesOverADayOldMakeRoomDownToHalfOfTheirQuota(t *testing.T) {
 		c.runFor(proofTimeout)
 		require.Equal(t, expected, node.accused[0], "excessCount=%d", excessCount)
 	}
+}
+
+func TestOldEntriesAlsoMakeRoomOnASmallDisk(t *testing.T) {
+	const entryCount = 100
+	c := newModelCluster(t, 4, 3)
+	node := c.nodes[0]
+	for sender := range protocol.MemberID(3) {
+		node.RestoreMessage(c.now, 1+sender, buildUnknownSetChain(c, entryCount))
+	}
+	c.clockOffset, node.table.UsedSize = protocol.RetentionTime, node.table.LimitSize+1
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
+	c.sendDistantVotes(3*entryCount/2, node)
+	require.Zero(t, node.GetStatistics().EarlyEvictionCount)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
+	c.requireProofs([]int{0})
 }
 
 // Expected failure: the table is too small for a day of votes, which are no flood, because an honest member sends them too.

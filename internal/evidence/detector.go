@@ -50,6 +50,8 @@ func (d *detector) getCheckQueue(payer protocol.MemberID) *checkQueue {
 	queue := d.checkQueues[payer]
 	if queue == nil {
 		queue = &checkQueue{job: job{owner: payer, quota: d.checkQuota, performStep: func() bool { return d.verifyQueued(queue) }}}
+		// An offender has lost its links, so its checks end. The last is left to the job's own turn, which needs one.
+		queue.job.usesSpareTime = func() bool { return len(queue.records) > 1 && d.isOffender(payer) }
 		d.checkQueues[payer] = queue
 	}
 	return queue

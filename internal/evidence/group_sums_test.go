@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -156,6 +157,24 @@ func TestOwnInvalidStatementInARecoveryReplyBlamesNobody(t *testing.T) {
 	node, forged := c.nodes[0], c.signStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1))
 	forged.Signers = protocol.NewBitmap(4, int(node.id))
 	deliverMessage(2, &wire.RecoveryReply{LatestStatement: forged}, node)
+	c.runFor(proofTimeout)
+	require.False(t, node.isOffender(2))
+}
+
+func TestRecoveryReplyOfAnUnknownSetIsKeptAndItsOwnStatementBlamesNobody(t *testing.T) {
+	c, network := newCurveCluster(t, 4, 1)
+	_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
+	head, node := c.advanceHead(next, 0, 0), c.nodes[0]
+	c.restartWithoutHandovers(node)
+	c.verifier = next.Verifier
+	forged := c.signStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1))
+	forged.Signers = protocol.NewBitmap(4, int(node.id))
+	deliverMessage(2, &wire.RecoveryReply{LatestStatement: forged}, node)
+	deliverMessage(0, &wire.RecoveryReply{LatestStatement: c.signCurrentRound(protocol.TypeCommit, 0)}, node)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes[1])
+	c.runFor(proofTimeout)
+	c.supplyHandovers(node, head)
+	c.requireProofs(c.faultyMembers)
 	c.runFor(proofTimeout)
 	require.False(t, node.isOffender(2))
 }

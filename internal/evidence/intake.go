@@ -80,10 +80,10 @@ func (in *intake) addCarried(now time.Duration, source Source, from protocol.Mem
 	}
 }
 
-// isOwn reports whether signed has no signer but this member. An unknown member set may be such a case.
+// isOwn reports whether signed has no signer but this member. It is false for an unknown member set.
 func (in *intake) isOwn(signed *protocol.SignedStatement) bool {
 	verifier := in.findSignersVerifier(signed)
-	return signed.Signers.CountMembers() == 1 && (verifier == nil || verifier.MemberSet.ListIDs(signed.Signers)[0] == in.config.Self)
+	return verifier != nil && signed.Signers.CountMembers() == 1 && verifier.MemberSet.ListIDs(signed.Signers)[0] == in.config.Self
 }
 
 func (in *intake) addReceived(received *Received) {
@@ -256,7 +256,9 @@ func (in *intake) retryUnknown() (hasMore bool) {
 		in.retriedSetNumber++
 		return true
 	}
-	in.source = SourceDelayed
-	in.addReceived(received)
+	// The entry may be one with Carried.isReturned, and this member's own statement is no evidence that an honest node needs.
+	if in.source = SourceDelayed; received.Certificate == nil || !in.isOwn(received.Certificate) {
+		in.addReceived(received)
+	}
 	return true
 }

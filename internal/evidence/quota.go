@@ -68,7 +68,8 @@ func (policy *retention) enforceQuota() {
 				return
 			}
 		}
-		policy.evictOldest(loser.id, senderQuota)
+		// A small disk leaves each sender less than its quota.
+		policy.evictOldest(loser.id, min(senderQuota, (policy.store.entryCount-policy.store.getOwner(nodeOwner).entryCount)/memberCount))
 	}
 }
 

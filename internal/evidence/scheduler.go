@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
@@ -55,6 +56,8 @@ type job struct {
 	// quota is nil if each signature check of the job convicts a member or exposes an offender.
 	quota *admission.Quota
 	debt  time.Duration
+	// usesSpareTime, unless nil, reports whether a step may run beyond the quota, while no job is queued.
+	usesSpareTime func() bool
 	// dueAt, unless 0, is when the job is to be queued.
 	dueAt    time.Duration
 	isQueued bool
@@ -66,9 +69,9 @@ type scheduler struct {
 	now, nextScanAt             time.Duration
 	// cost is that of the current step so far.
 	cost time.Duration
-	// readyAt is when the peak rate allows more work.
-	readyAt   time.Duration
-	peakPacer admission.Pacer
+	// readyAt is when the peak rate allows more work. Work beyond a quota waits until spareReadyAt, which leaves the other jobs half of the burst.
+	readyAt, spareReadyAt time.Duration
+	peakPacer             admission.Pacer
 }
 
 func newQuota(trust *protocol.TrustStore) *admission.Quota {
@@ -133,17 +136,36 @@ func (s *scheduler) runJobs(now time.Duration, memberCount int) {
 	if now >= s.readyAt {
 		share := ComputePeakShare(memberCount)
 		cost := s.runQueue(&s.unmetered) + s.runQueue(&s.metered)
+		if spare := s.findSpareJob(); spare != nil && cost == 0 && now >= s.spareReadyAt {
+			s.cost = 0
+			spare.performStep()
+			cost = s.cost
+		}
 		s.peakPacer.ChargeCost(now, time.Duration(float64(cost)/share))
-		s.readyAt = now + s.peakPacer.GetBacklog(now) - time.Duration(float64(peakBurst)/share)
+		burst := time.Duration(float64(peakBurst) / share)
+		s.readyAt = now + s.peakPacer.GetBacklog(now) - burst
+		s.spareReadyAt = s.readyAt + burst/2
 	}
+}
+
+// findSpareJob returns a waiting job that may use the time that the others leave, or nil.
+func (s *scheduler) findSpareJob() *job {
+	if index := slices.IndexFunc(s.waiting, func(j *job) bool { return j.usesSpareTime != nil && j.usesSpareTime() }); index >= 0 {
+		return s.waiting[index]
+	}
+	return nil
 }
 
 // findDeadline returns when runJobs can continue.
 func (s *scheduler) findDeadline() time.Duration {
-	if len(s.unmetered)+len(s.metered) == 0 {
+	switch {
+	case len(s.unmetered)+len(s.metered) > 0:
+		return max(s.now, s.readyAt)
+	case s.findSpareJob() != nil:
+		return min(s.nextScanAt, max(s.now, s.spareReadyAt))
+	default:
 		return s.nextScanAt
 	}
-	return max(s.now, s.readyAt)
 }
 
 func (s *scheduler) runQueue(queue *[]*job) (cost time.Duration) {
