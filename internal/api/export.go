@@ -78,6 +78,7 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	source := audit.Source{History: server.config.Feed.GetExportHistory()}
 	server.awaitHandover(lease.Context, source.History.GetLatestBatch())
 	source.Handovers, source.Evidence = server.config.Trust.ListHandovers(), server.config.Accused.ListProofs()
+	source.Parameters = server.config.Trust.GetLatestVerifier().MemberSet.Parameters
 	if len(source.Handovers) == 0 {
 		source.GenesisSetHash = server.config.Trust.GetVerifier(0).MemberSetHash
 	}

@@ -21,3 +21,20 @@ func TestReportWarnsOfSealRecordedAfterCheckpoint(t *testing.T) {
 		require.Contains(t, report.describeTrust(), expected)
 	}
 }
+
+func TestBundleOfBatchReachesCertificateOfItsEntryProofs(t *testing.T) {
+	const entryBatch, recordingBatch = 3, 30
+	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
+	parameters.MaxBatchMiB = 1
+	network := testnet.New(4, 1, parameters)
+	chain := network.BuildChain(100, func(header *protocol.Header) {
+		if header.Batch == entryBatch+uint64(parameters.SealLag) || header.Batch >= recordingBatch {
+			header.SealDigest = &protocol.Hash{1}
+		}
+	})
+	source := BuildSource(t, network.Trust, chain)
+	source.Parameters = parameters
+	export, err := PrepareExport(t.Context(), source, document.ExportRequest{FromBatch: entryBatch, ToBatch: entryBatch, CheckpointBatch: 100})
+	require.NoError(t, err)
+	require.Equal(t, batchRange{entryBatch, recordingBatch}, export.reported)
+}

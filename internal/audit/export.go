@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
@@ -39,6 +40,8 @@ type Source struct {
 	Evidence  []*protocol.Evidence
 	// GenesisSetHash is the hash of member set 0, or zero if it is unknown. It is used only without Handovers.
 	GenesisSetHash protocol.Hash
+	// Parameters are those of the latest member set, or zero if they are unknown.
+	Parameters protocol.Parameters
 }
 
 // batchRange is the batches from first to last, inclusive.
@@ -92,10 +95,32 @@ func PrepareExport(ctx context.Context, source Source, request document.ExportRe
 			ErrInvalidRange, manifest.FirstBatch, manifest.LastBatch, checkpointBatch, latest)
 	}
 	export := &Export{source: source, manifest: manifest, reported: batchRange{manifest.FirstBatch, min(latest, manifest.LastBatch+protocol.MaxSealLag)}}
+	export.includeEntryProofs(checkpointBatch)
 	if err := export.linkCheckpoint(ctx, checkpointBatch, request.CheckpointBatch != 0); err != nil {
 		return nil, err
 	}
 	return export, cmp.Or(history.CheckRange(export.reported.first, export.reported.last), export.checkFirstMemberSet())
+}
+
+// includeEntryProofs extends the bundle, at most to checkpointBatch, by the certificates that prove the entries of the requested batches.
+// A proof ends at the first sealed batch whose descriptor has the state after the entry, which follows any number of void ones.
+func (export *Export) includeEntryProofs(checkpointBatch uint64) {
+	const maxSearchedBatchCount = 7200
+	parameters, reported := export.source.Parameters, &export.reported
+	firstBatch := export.manifest.LastBatch + entry.ComputeStateLag(parameters) + uint64(parameters.SealLag)
+	if !parameters.HasGateway() || firstBatch > checkpointBatch {
+		return
+	}
+	// Any error only ends the search, also that of a gap.
+	_ = export.source.History.ReadRange(firstBatch, min(checkpointBatch, firstBatch+maxSearchedBatchCount), func(encoded []byte) error {
+		certificate := new(protocol.LeaderCertificate)
+		if err := codec.Decode(encoded, certificate); err != nil || certificate.Header.SealDigest == nil {
+			return err
+		} else if export.source.History.CheckRange(reported.first, certificate.Header.Batch) == nil {
+			reported.last = max(reported.last, certificate.Header.Batch)
+		}
+		return io.EOF
+	})
 }
 
 // checkFirstMemberSet detects a source that has lost all its handovers, which [ReadExtent] cannot tell from one of the genesis set.
