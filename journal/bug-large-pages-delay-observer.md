@@ -20,5 +20,8 @@ One run each, with 60 faulty sources, an honest one, five shared cores for all p
 - Ending a large page's wait after the request timeout cut the start from 27.9 to 7.1 s. It was undone, for two reasons read from the code. Liars that keep the queue full can fail an honest large page at every retry.
   The observer would also start without that page, and could then accept certificates of the keys that it retires.
 
-**Open.** The start waits for the whole queue. Memory is bounded for each source, at about 33 MiB, but not for the process (`document.KnownIssueInvalidLargePagesQueueForDecoding`). Two remedies were rejected, not built.
-A shared limit on reading lets a source that sends slowly hold it, and starve honest ones. A smaller page limit still needs about 6 MiB for 4,096 members, and leaves the list of proofs.
+**A smaller limit.** A page of handovers now has at most 7 MiB, which the largest valid one needs (`document.LargestHandoverPageIsWithinItsLimit`, `observer.SourceCannotSendPageAboveLargestValidOne`). So has a list of proofs, unless 4 KiB for each member id is more.
+In one run each, with 60 faulty sources that sent the largest admitted page on four shared cores, the start fell from 21.8 to 9.8 s, and the peak from 1,964 to 954 MiB.
+
+**Open.** The start waits for the whole queue. Memory is bounded for each source, at about 16 MiB, but not for the process (`document.KnownIssueInvalidLargePagesQueueForDecoding`).
+A shared limit on reading (reasoned, not built) lets a source that sends slowly hold it, and starve honest ones.

@@ -7,6 +7,8 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -154,6 +156,8 @@ func (flags *reportFlags) buildReport(command *cobra.Command, paths []string) (*
 }
 
 func (flags *reportFlags) downloadObservations(command *cobra.Command, spool *os.File, from, to time.Time) error {
+	// A list that was pasted from a file may have blank lines.
+	flags.nodeURLs = slices.DeleteFunc(strings.Split(strings.Join(flags.nodeURLs, ","), ","), func(nodeURL string) bool { return strings.TrimSpace(nodeURL) == "" })
 	nodeClient, err := flags.newClient()
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ func TestReportShowsStoppedMemberAndClockOffsetAlsoOffline(t *testing.T) {
 	download := "rm -f saved; " + command + " --out saved 2>warnings"
 	for _, member := range cluster.Members {
 		member.Environment.ObservationInterval = 3 * time.Second
-		download += " --node " + member.APIURL
+		download += " --node " + member.APIURL + ","
 	}
 	cluster.Members[1].Environment.ReadWallClock = func() time.Time { return time.Now().Add(550 * time.Millisecond) }
 	cluster.StartAll()

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +27,9 @@ It has no key, token or passphrase. Run it as the service's user; the node may b
 	outputFile := output.AddFileFlag("`FILE` to create")
 	RequireFlags(command, "config", "out")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if config.IsGatewayFile(*configFile) || config.IsSignerFile(*configFile) {
+			return errors.New(*configFile + " configures a gateway or a signer, expected a node's configuration; add the other program's log with --log")
+		}
 		configuration, err := config.Load(*configFile)
 		if err != nil {
 			return err

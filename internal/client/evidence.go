@@ -117,7 +117,9 @@ func isReinstatedSinceCheckpoint(trust *protocol.TrustStore, id protocol.MemberI
 // fetchProofs is fetchDocument for evidence. isProvisional reports that the node has applied preference.
 func fetchProofs[T any](ctx context.Context, client *Client, documentURL, preference string, verify func(*protocol.TrustStore, []byte) (*T, error)) (proofs *T, isProvisional bool, err error) {
 	call := newGetCall(documentURL)
-	call.maxResponseSize, call.preference, call.responseHeader = document.MaxSize, preference, new(http.Header)
+	// Every node can send this much at once, so only a network with that many members gets the limit of a document.
+	listSize := document.MaxSize / protocol.MaxMemberCount * int(min(client.trust.GetLatestVerifier().MemberSet.NextMemberID, protocol.MaxMemberCount))
+	call.maxResponseSize, call.preference, call.responseHeader = max(listSize, document.MaxHandoverPageSize), preference, new(http.Header)
 	proofs, err = exchangeDocument(ctx, client, call, verify)
 	return proofs, slices.Contains(call.responseHeader.Values(document.PreferenceAppliedHeader), preference), err
 }

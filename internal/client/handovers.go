@@ -75,7 +75,7 @@ func (client *Client) fetchHandoverPage(ctx context.Context, nodeURL string, fet
 	// Remembered handovers are fetched too: a later one does not show which header named an earlier member set.
 	afterNumber := client.trust.GetLatestVerifier().MemberSet.Number
 	call := newGetCall(fmt.Sprintf("%s/v1/handovers?after=%d", nodeURL, afterNumber))
-	call.maxResponseSize, call.timeout = document.MaxSize, client.getRequestTimeout()
+	call.maxResponseSize, call.timeout = document.MaxHandoverPageSize, client.getRequestTimeout()
 	data, err := client.readResponse(ctx, call)
 	if err != nil {
 		return false, err

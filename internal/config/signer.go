@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -46,25 +47,40 @@ func (channel Channel) CheckCertificates() (*tls.Certificate, error) {
 	if err := checkUsage(loaded.certificate.Leaf, ownUsage); err != nil {
 		return loaded.certificate, fmt.Errorf("%s: %w", channel.CertificateFile, err)
 	}
+	if channel.requiresListedPeer && !namesHost(loaded.certificate.Leaf) {
+		return loaded.certificate, fmt.Errorf("%s names no host, expected a subjectAltName with the host of the nodes' signer_address", channel.CertificateFile)
+	}
 	var failures []error
 	for _, encoded := range loaded.listed {
 		trusted, err := x509.ParseCertificate(encoded)
 		if err == nil {
-			if err = errors.Join(checkUsage(trusted, peerUsage), channel.checkPeerHost(trusted)); err == nil {
-				return loaded.certificate, nil
-			}
+			err = cmp.Or(checkUsage(trusted, peerUsage), channel.checkPeerHost(trusted))
+		}
+		if err == nil {
+			return loaded.certificate, nil
 		}
 		failures = append(failures, err)
 	}
 	return loaded.certificate, fmt.Errorf("%s has no usable certificate: %w", channel.TrustedFile, errors.Join(failures...))
 }
 
-// checkPeerHost accepts an authority that names no host, because the signer's certificate is then another one.
+// ErrPeerHostUnknown reports a trusted certificate for other hosts that may be an authority's, because `openssl req -x509` marks the signer's own as one too.
+var ErrPeerHostUnknown = errors.New("that is right only for an authority that has issued the signer's certificate")
+
+// checkPeerHost accepts an evident authority, and one that names no host, because the signer's own check refuses such a certificate.
 func (channel Channel) checkPeerHost(trusted *x509.Certificate) error {
-	if channel.peerHost == "" || trusted.IsCA && len(trusted.DNSNames)+len(trusted.IPAddresses) == 0 {
+	if channel.peerHost == "" || trusted.IsCA && (trusted.KeyUsage&x509.KeyUsageCertSign != 0 || !namesHost(trusted)) {
 		return nil
 	}
-	return trusted.VerifyHostname(channel.peerHost)
+	err := trusted.VerifyHostname(channel.peerHost)
+	if err != nil && trusted.IsCA {
+		return fmt.Errorf("%w: %w", err, ErrPeerHostUnknown)
+	}
+	return err
+}
+
+func namesHost(certificate *x509.Certificate) bool {
+	return len(certificate.DNSNames)+len(certificate.IPAddresses) > 0
 }
 
 // checkUsage verifies the validity period and the extended key usage of certificate alone.

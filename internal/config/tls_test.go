@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/knownissue"
 )
 
 // createAuthority returns a certificate that may issue others, as `openssl req -x509` does. It is self-signed if issuer is nil.
@@ -140,4 +142,32 @@ func TestChannelCheckRefusesCertificatesThatFailHandshake(t *testing.T) {
 		_, err := Channel{CertificateFile: client, KeyFile: client, TrustedFile: server, peerHost: host}.CheckCertificates()
 		require.Equal(t, isValid, err == nil, "host=%s: %v", host, err)
 	}
+}
+
+// writeSelfSigned returns a file with a key and a certificate like that of `openssl req -x509`.
+func writeSelfSigned(t *testing.T, usage x509.KeyUsage, hosts ...string) string {
+	authority, _, keyPEM := createAuthority(t, nil)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true, KeyUsage: usage, DNSNames: hosts}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, authority.Leaf.PublicKey, authority.PrivateKey)
+	require.NoError(t, err)
+	return writeCertificateFile(t, encoded, keyPEM)
+}
+
+func checkNodeChannel(t *testing.T, trustedFile string) error {
+	own := writeSelfSigned(t, 0)
+	_, err := Channel{CertificateFile: own, KeyFile: own, TrustedFile: trustedFile, peerHost: "signer.example"}.CheckCertificates()
+	return err
+}
+
+func TestChannelCheckJudgesHostOfSelfSignedCertificate(t *testing.T) {
+	require.NoError(t, checkNodeChannel(t, writeSelfSigned(t, x509.KeyUsageCertSign, "authority.example")))
+	require.ErrorIs(t, checkNodeChannel(t, writeSelfSigned(t, 0, "other.example")), ErrPeerHostUnknown)
+	unnamed := writeSelfSigned(t, 0)
+	_, err := Channel{CertificateFile: unnamed, KeyFile: unnamed, TrustedFile: unnamed, requiresListedPeer: true}.CheckCertificates()
+	require.ErrorContains(t, err, "names no host")
+}
+
+// Expected failure: each file can be the signer's own certificate, or that of an authority which has issued a right one.
+func TestKnownIssueNodeCannotTellSignerCertificateFromAuthority(t *testing.T) {
+	knownissue.RequireReproduced(t, checkNodeChannel(t, writeSelfSigned(t, 0)) == nil && checkNodeChannel(t, writeSelfSigned(t, 0, "authority.example")) != nil)
 }

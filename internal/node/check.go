@@ -257,7 +257,9 @@ func (c *setupChecker) checkCredentials() (string, error) {
 func (c *setupChecker) checkChannel(channel config.Channel) {
 	c.runCheck("signer channel", func() (string, error) {
 		certificate, err := channel.CheckCertificates()
-		if err != nil {
+		if errors.Is(err, config.ErrPeerHostUnknown) {
+			return "", newWarning("%s", err)
+		} else if err != nil {
 			return "", err
 		}
 		return checkExpiry(certificate)

@@ -11,11 +11,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/overflowlog"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -80,10 +82,27 @@ func (n *node) awaitAdmission(ctx context.Context) error {
 		return nil
 	})
 	service.RunManager(waiting)
-	if err := errors.Join(group.Wait(), n.handovers.Sync()); err != nil || n.identity.ID != membership.NoMember {
+	if err := errors.Join(group.Wait(), n.retryWhileDiskFull(ctx, n.handovers.Sync)); err != nil || n.identity.ID != membership.NoMember {
 		return err
 	}
 	return errStopped
+}
+
+// retryWhileDiskFull returns the first result of write that is no lack of space, or errStopped once ctx has ended.
+func (n *node) retryWhileDiskFull(ctx context.Context, write func() error) error {
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		err := write()
+		if !overflowlog.IsDiskFullError(err) {
+			return err
+		}
+		warnings.Do(func() {
+			n.logger.Error("the disk is full; this node starts once its data directory has room", "error", err)
+		})
+		if !channels.WaitForDelay(ctx, time.Second) {
+			return errStopped
+		}
+	}
 }
 
 func (n *node) newWaitingServer() *api.Server {

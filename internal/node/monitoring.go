@@ -18,7 +18,7 @@ func (n *node) createObservingService() {
 
 func (n *node) createTracer() {
 	config := trace.Config{
-		Self: n.identity.ID, Logger: n.logger, Trust: n.trust, DataDirectory: n.config.DataDirectory, ReadClock: n.clock.ReadInstant, DefersPolls: n.clock.Pressure.DefersPolls,
+		Self: n.identity.ID, Logger: n.logger, Trust: n.trust, DataDirectory: n.config.DataDirectory, StateFiles: n.stateFiles, ReadClock: n.clock.ReadInstant, DefersPolls: n.clock.Pressure.DefersPolls,
 		IsLinked: n.links.IsLinked, IsVoteMissing: n.services.turnout.IsVoteMissing, HandleTrace: n.services.observing.RecordTrace, SendMessage: n.links.SendMessage,
 	}
 	if latest, err := n.feed.GetLatestRecord(); err == nil && latest != nil {

@@ -32,6 +32,9 @@ func LowerProcess(level Level) error {
 	if level == Idle || inherited.Policy == unix.SCHED_IDLE {
 		attributes.Policy, ioPriority = unix.SCHED_IDLE, idleIO
 	}
+	if inheritedIO, _, errno := unix.Syscall(unix.SYS_IOPRIO_GET, ioPriorityOfThread, 0, 0); errno == 0 && inheritedIO>>ioPriorityClassShift == idleIO>>ioPriorityClassShift {
+		ioPriority = idleIO
+	}
 	// Linux keeps both priorities for each thread. A thread inherits those of its creator, which this loop may not have reached yet.
 	isLowered := map[int]bool{}
 	for previousCount := -1; previousCount < len(isLowered); {

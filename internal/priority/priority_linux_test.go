@@ -3,6 +3,7 @@ package priority
 import (
 	"os"
 	"os/exec"
+	"runtime"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -39,4 +40,21 @@ func TestLowerProcessChangesEveryThread(t *testing.T) {
 			require.Equal(t, []int{unix.SCHED_BATCH, min(int(inherited.Nice)+10, 19), lowestBestEffortIO}, []int{int(actual.Policy), int(actual.Nice), int(ioPriority)})
 		}
 	}
+}
+
+func TestLowerProcessKeepsIdleIOClass(t *testing.T) {
+	const childVariable = "LAKETON_TEST_IDLE_IO"
+	if os.Getenv(childVariable) == "" {
+		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
+	runtime.LockOSThread()
+	_, _, errno := unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityOfThread, 0, idleIO)
+	require.Zero(t, errno)
+	require.NoError(t, LowerProcess(Low))
+	ioPriority, _, _ := unix.Syscall(unix.SYS_IOPRIO_GET, ioPriorityOfThread, 0, 0)
+	require.EqualValues(t, idleIO, ioPriority)
 }

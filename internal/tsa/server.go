@@ -3,6 +3,7 @@ package tsa
 import (
 	"context"
 	"crypto/rand"
+	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"errors"
@@ -37,6 +38,13 @@ type request struct {
 	Nonce             *big.Int              `asn1:"optional"`
 	NeedsCertificates bool                  `asn1:"optional"`
 	Extensions        []pkix.Extension      `asn1:"optional,tag:0"`
+}
+
+// hasOversizedPolicy reports whether the request in body names a policy with a number that encoding/asn1 cannot parse, as under 2.25.
+func hasOversizedPolicy(body []byte) bool {
+	var prefix struct{ Version, Imprint, Policy asn1.RawValue }
+	return unmarshalExactly(body, &prefix) == nil && prefix.Policy.FullBytes[0] == asn1.TagOID &&
+		new(x509.OID).UnmarshalBinary(prefix.Policy.Bytes) == nil && unmarshalExactly(prefix.Policy.FullBytes, new(asn1.ObjectIdentifier)) != nil
 }
 
 // response is TimeStampResp of RFC 3161, section 2.4.2. Package timestamp cannot give a refusal a text.
@@ -94,6 +102,9 @@ func (server *authority) handleRequest(writer http.ResponseWriter, request *http
 
 func (server *authority) buildResponse(ctx context.Context, body []byte) response {
 	request := new(request)
+	if hasOversizedPolicy(body) {
+		return newRefusal(timestamp.UnacceptedPolicy, fmt.Errorf("reqPolicy is another policy, expected none or %s", policyOID))
+	}
 	if err := unmarshalExactly(body, request); err != nil || request.Version != 1 || len(request.Imprint.Digest) == 0 {
 		return newRefusal(timestamp.BadDataFormat, errors.New("expected a DER TimeStampReq of version 1 with a SHA-256, SHA-384 or SHA-512 imprint"))
 	}

@@ -279,3 +279,15 @@ func TestTokenOfEarlierReleaseNeedsCertificateOrConsent(t *testing.T) {
 	_, err = ParseToken(altered, SignatureCheck{IsOptional: true})
 	require.ErrorContains(t, err, "signed digest")
 }
+
+func TestPolicyUnderUUIDArcIsUnaccepted(t *testing.T) {
+	policy, err := x509.ParseOID("2.25.329800735698586629295641978511506172918")
+	require.NoError(t, err)
+	encodedPolicy, err := policy.MarshalBinary()
+	require.NoError(t, err)
+	imprint := messageImprint{pkix.AlgorithmIdentifier{Algorithm: algorithmOIDs[crypto.SHA256]}, make([]byte, crypto.SHA256.Size())}
+	body, err := asn1.Marshal([]any{1, imprint, asn1.RawValue{Tag: asn1.TagOID, Bytes: encodedPolicy}, 7})
+	require.NoError(t, err)
+	refused := newTestAuthority(t, buildReceipts, keepTemplate).buildResponse(t.Context(), body)
+	require.Equal(t, 1, refused.Status.Failure.At(int(timestamp.UnacceptedPolicy)))
+}

@@ -75,10 +75,11 @@ type Service struct {
 	// applicantKey is nil unless the node waits for its admission.
 	applicantKey *protocol.PublicKey
 	// linkKeys are those that the transport presents.
-	linkKeys        Keys
-	areKeysMissing  bool
-	nextKeyFileRead time.Duration
-	afterAdvance    func()
+	linkKeys         Keys
+	areKeysMissing   bool
+	hasKeyLoadFailed bool
+	nextKeyFileRead  time.Duration
+	afterAdvance     func()
 }
 
 // Config holds the dependencies of a [Service].
@@ -368,14 +369,26 @@ func (service *Service) watchKeyFile() {
 		if service.supplyCandidates(); !isMissing() {
 			service.manager.RefreshOwnAddress()
 			channels.SendSignal(service.events.Wake)
-		} else if !service.areKeysMissing {
-			service.logger.Error("key_file lacks this member's rotated keys; the node cannot vote with them until it has them", "key_file", service.identity.Source, "error", err)
+		} else {
+			service.reportMissingKeys(err)
 		}
 	}
 	service.areKeysMissing = isMissing()
 	if keys := service.chooseLinkKeys(); keys.GetIdentityKey() != service.linkKeys.GetIdentityKey() {
 		service.linkKeys = keys
 		service.links.Network.SetIdentity(keys.GetLinkSigner())
+	}
+}
+
+// reportMissingKeys logs each change of the cause. After loadErr, the key file may well hold the keys.
+func (service *Service) reportMissingKeys(loadErr error) {
+	if service.areKeysMissing && service.hasKeyLoadFailed == (loadErr != nil) {
+		return
+	}
+	if service.hasKeyLoadFailed = loadErr != nil; service.hasKeyLoadFailed {
+		service.logger.Error("could not read key_file for this member's rotated keys; retrying", "key_file", service.identity.Source, "error", loadErr)
+	} else {
+		service.logger.Error("key_file lacks this member's rotated keys; the node cannot vote with them until it has them", "key_file", service.identity.Source)
 	}
 }
 

@@ -1,6 +1,8 @@
 package trace
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/explain"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/storage/tracelog"
 )
 
@@ -31,6 +34,7 @@ type store struct {
 	// fileMutex guards the result of getLog.
 	fileMutex sync.Mutex
 	getLog    func() *tracelog.Log
+	watches   []*statefile.File
 
 	mutex  sync.Mutex
 	recent [recentTraceCount]*explain.Trace
@@ -45,7 +49,28 @@ func newStore(config Config) *store {
 	s.getLog = sync.OnceValue(func() *tracelog.Log {
 		return tracelog.Open(config.DataDirectory, tracelog.DefaultFileSize, s.listBatch)
 	})
+	for _, name := range tracelog.FileNames {
+		path := filepath.Join(config.DataDirectory, name)
+		// Lost traces are only reported. The file must exist again, or its loss would be reported at every check.
+		s.watches = append(s.watches, config.StateFiles.WatchFile(path, &s.fileMutex, func() error {
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		}))
+	}
 	return s
+}
+
+func (s *store) appendTrace(trace *explain.Trace) error {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	for _, watch := range s.watches {
+		_ = watch.RestoreIfLost() // It logs its error.
+		defer watch.RecordState()
+	}
+	return s.getLog().AppendLine(trace.Batch, document.Encode(trace))
 }
 
 func (s *store) listBatch(batch uint64) {
@@ -82,9 +107,7 @@ func (s *store) writePending() {
 	s.isWriting.Store(true)
 	defer s.isWriting.Store(false)
 	for _, trace := range pending {
-		s.fileMutex.Lock()
-		err := s.getLog().AppendLine(trace.Batch, document.Encode(trace))
-		s.fileMutex.Unlock()
+		err := s.appendTrace(trace)
 		if s.listBatch(trace.Batch); err != nil {
 			s.errorLog.Do(func() {
 				s.config.Logger.Warn("cannot store the trace of a late batch", "batch", trace.Batch, "error", err)

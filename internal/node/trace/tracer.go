@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/explain"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -31,6 +32,8 @@ type Config struct {
 	Logger        *slog.Logger
 	Trust         *protocol.TrustStore
 	DataDirectory string
+	// StateFiles may be nil.
+	StateFiles *statefile.Monitor
 	// Head is the latest delivered certificate at the start, or nil.
 	Head                    *protocol.LeaderCertificate
 	ReadClock               func() protocol.Instant

@@ -5,6 +5,9 @@ import (
 	"fmt"
 )
 
+// MaxHandoverPageSize admits a page of [NewHandovers] that is nearly full before a handover which replaces protocol.MaxMemberCount members.
+const MaxHandoverPageSize = 7 << 20
+
 // CheckHandoverPageSize refuses data if it has more JSON objects than a page of [NewHandovers].
 // It is cheap, whereas parsing takes about a kilobyte of memory for each "{}".
 func CheckHandoverPageSize(data []byte) error {

@@ -20,7 +20,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-const largeSize = document.MaxSize / 2
+const largeSize = document.MaxHandoverPageSize - 1<<20
 
 // startPaddingNode returns a client of a node without batches, whose valid lists of handovers and proofs have paddingSize trailing spaces.
 func startPaddingNode(t *testing.T, paddingSize int) *client.Client {
