@@ -4,11 +4,13 @@
 
 **Cause.** Statements over 64 rounds ahead, or of an unknown member set, cost their sender's allowance. To a node that does not advance, all current statements are such.
 
-**Fix.** Once more than `f` members have sent one within 10 minutes, an honest member is ahead. Such statements then count against the ordinary rate of 24 a second, and only the excess against the allowance.
+**Fix.** Once more than `f` members have sent one within 10 minutes, or the node has verified such a certificate, an honest member is ahead. Such statements then count against the ordinary rate of 24 a second, and only the excess against the allowance.
 Liars alone cannot cause that, so a flood in a partition still ends with an expulsion.
 
-**Rejected.** A verified certificate shows the network's round, but not for an unknown member set. The time since the node's last round does not tell a stuck node from a partition, in which the allowance protects the halves.
+The first version counted only senders. But a node that is no collector may hear from just its relays and collectors, and a certificate of an unknown member set cannot be checked, so both rules are needed.
 
-**What remains.** A stuck node that hears from at most `f` members cannot tell them from liars.
+**Rejected.** The time since the node's last round does not tell a stuck node from a partition, in which the allowance protects the halves.
 
-**Tests.** `evidence.NodeThatStaysBehindExpelsNobodyUnlessAllSendersMayBeFaulty`, `evidence.NodeThatIsBehindStillExpelsAFlooder`.
+**What remains.** A stuck node that hears from at most `f` members, and can check no certificate of theirs, cannot tell them from liars.
+
+**Tests.** `evidence.NodeThatStaysBehindExpelsNobodyUnlessAllSendersMayBeFaulty`, `evidence.NodeThatStaysBehindDoesNotExpelItsOnlyRelay`, `evidence.NodeThatIsBehindStillExpelsAFlooder`.

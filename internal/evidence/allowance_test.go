@@ -329,6 +329,22 @@ func TestNodeThatStaysBehindExpelsNobodyUnlessAllSendersMayBeFaulty(t *testing.T
 	}
 }
 
+func TestNodeThatStaysBehindDoesNotExpelItsOnlyRelay(t *testing.T) {
+	t.Parallel()
+	for isCertificate, signers := range map[bool][]int{true: {1, 2, 3}, false: {0, 1}} {
+		c := newModelCluster(t, 4, 3)
+		node := c.nodes[0]
+		node.table.LimitSize = defaultSenderQuota * 16 / 3 * 480
+		for ; c.round < 4800; c.round++ {
+			if relaySum(c.signCurrentRound(protocol.TypeCommit, signers...), node); c.round%8 == 0 {
+				c.now += period
+				c.runStep()
+			}
+		}
+		require.Equal(t, isCertificate, len(node.stored.Expulsions) == 0, "isCertificate=%t", isCertificate)
+	}
+}
+
 func TestNodeThatIsBehindStillExpelsAFlooder(t *testing.T) {
 	c := newFullCluster(t)
 	node := c.nodes[0]

@@ -26,6 +26,7 @@ type detector struct {
 	proofs    *proofTable
 	retention *retention
 	announcer *announcer
+	floods    *floodMeter
 	// sendConflict gives claimant a verified record that conflicts with its claim.
 	sendConflict func(claimant protocol.MemberID, r *record)
 
@@ -209,6 +210,7 @@ func (d *detector) verifySum(records []*record) (isValid bool) {
 }
 
 func (d *detector) handleVerified(r *record) {
+	d.floods.noteVerified(r)
 	current := d.store.resolveRecord(r)
 	if current != nil {
 		d.store.markChanged(current)

@@ -39,6 +39,8 @@ type floodMeter struct {
 	senders       map[protocol.MemberID]*floodState
 	// aheadUntil holds, for each member, aheadTimeout after its latest statement about a later member set or a round far ahead.
 	aheadUntil map[protocol.MemberID]time.Duration
+	// certifiedAheadUntil is aheadTimeout after the latest check of a valid certificate about a round far ahead.
+	certifiedAheadUntil time.Duration
 }
 
 type floodState struct {
@@ -52,14 +54,21 @@ func (meter *floodMeter) isExpelled(now time.Duration, id protocol.MemberID) boo
 	return state != nil && now < state.expelledUntil
 }
 
-// noteAhead takes the sender of a statement far ahead of the node. It reports whether more than f members have lately sent one.
+// noteAhead takes the sender of a statement far ahead of the node. It reports whether more than f members have lately sent or signed one.
 // One of those is honest, so the node is behind, and such statements are an honest member's ordinary ones.
 func (meter *floodMeter) noteAhead(sender protocol.MemberID) (isNodeBehind bool) {
 	latest := meter.proofs.latest
 	if latest.MemberSet.FindMember(sender) != nil {
 		meter.aheadUntil[sender] = meter.now + aheadTimeout
 	}
-	return len(meter.aheadUntil) > protocol.ComputeFaultLimit(latest.GetMemberCount())
+	return meter.now < meter.certifiedAheadUntil || len(meter.aheadUntil) > protocol.ComputeFaultLimit(latest.GetMemberCount())
+}
+
+// noteVerified takes a record whose check has succeeded. A node that is no collector may hear only from its relays, which send certificates.
+func (meter *floodMeter) noteVerified(r *record) {
+	if r.verifier == meter.proofs.latest && r.statement.Type.IsVote() && r.verified.IsCertificate() && meter.proofs.chain.computeDistance(r.getSubject()) > recentDistance {
+		meter.certifiedAheadUntil = meter.now + aheadTimeout
+	}
 }
 
 // expireAhead runs once in a tick.

@@ -105,7 +105,7 @@ func New(config Config) *Machine {
 	m.floods = &floodMeter{environment: env, proofs: m.proofs, senders: make(map[protocol.MemberID]*floodState), aheadUntil: make(map[protocol.MemberID]time.Duration)}
 	m.announcer = newAnnouncer(env, m.chain, m.store, m.proofs)
 	m.detector = &detector{
-		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, announcer: m.announcer,
+		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, announcer: m.announcer, floods: m.floods,
 		claims: make(map[subject][]retainedClaim), checkQueues: make(map[protocol.MemberID]*checkQueue), checkQuota: newQuota(config.Trust),
 	}
 	m.classifier = &classifier{environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer, floods: m.floods}
