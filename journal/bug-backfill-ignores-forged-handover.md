@@ -7,7 +7,7 @@ Found by a model testing restores. A node that had followed a [forged handover](
 **Fix.** If hashes link a stored batch inside its term to a valid certificate outside its term, the back-fill reports a fork. The node halts and serves no certificate, also after a restart.
 Retired keys cannot cause this at a node with only genuine batches and handovers, because they cannot supply the hash link.
 
-**What remains.** The node serves the forgery until its back-fill reaches the genuine handover, which pruning can prevent. [Handover digests](bug-first-handover-wins.md) now halt it without that.
+**What remains.** The node serves the forgery until its back-fill reaches the genuine handover, which pruning can prevent. [Handover digests](bug-first-handover-wins.md) now stop that without the back-fill.
 Requiring that link before a jump (reasoned, not built) would stop honest nodes whose peers have pruned it.
 
 **Test.** `replica.BackfillReportsHandoverOutsideStoredChain`.

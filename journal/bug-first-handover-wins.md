@@ -13,9 +13,17 @@ Found by a model testing restores, as the remainder of [the forged history](bug-
 
 - A node without a batch of the last minute asks 16 members and its bootstrap addresses before it opens a link, and stages their handovers together. A source that withholds a handover has no effect. Two valid handovers that conflict end the start, and neither is stored.
   This also gives a node that was offline its handovers before a [forged fork](bug-lagging-fork-reporter.md) or [address](bug-retired-key-moves-node.md) can reach it over a link.
-- Linked members exchange a digest of all their handovers, which counts only under a current key. If over `f` members of the node's latest set differ, one of them is honest, and the node halts. It neither stores nor reports that halt.
+- Linked members exchange a digest of all their handovers, which counts only under a current key. If over `f` members of the node's latest set differ, one of them is honest, and the node serves no certificates while that lasts. It reports no fork to its peers.
 
-An earlier note rejected the second rule, because `f` liars and one misled node can then halt the others. They already could, through the misled node's back-fill, and across restarts.
+An earlier note rejected the second rule, because `f` liars and one misled node can then stop the others. They already could, through the misled node's back-fill, and across restarts.
+
+**Faults of the first version,** which a model found on real processes:
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `f` liars and one retired key halted a node that was cut off across a handover, until its restart. | The dissent of a set that had since retired halted the engine for good. | The node keeps following and voting, and a later handover or an agreeing digest ends the dispute. | `members.LaterHandoverEndsDispute` |
+| By reading, a leaked key's digest could count in the set that retired it. | Its key was checked before it waited in a queue. | A digest for a later set is dropped on arrival. | `node.EmptyNodeFetchesHandoverBeforeItsFirstLink` |
+| 300 anonymous queries a second at each honest port let the forgers win 4 of 5 starts. | A declined query was not repeated. | It is repeated ten times a second, once there is a new handover to confirm. Repeating always would delay by 10 s every first start behind proxies that accept and close. | `node.EmptyNodeRepeatsDeclinedQuery` |
 
 **Rejected (reasoned, not built).**
 
@@ -28,9 +36,9 @@ An earlier note rejected the second rule, because `f` liars and one misled node 
 | After a vote in a forged set, skip the logged certificates of unknown sets | The forgers chose that vote's set number and round, and the signer signs nothing below them. The operator has to replace `member.set` anyway, and a new vote log is safe then. |
 
 **What remains.** A node that reaches only the forgers has the inputs of an honest network with their history: `node.KnownIssueIsolatedNodeTrustsForgedHandover`, `consensus.KnownIssueEmptyMachineVotesInRetiredSet`, `consensus.KnownIssueVoteInForgedSetBlocksRestoration`.
-A node that ran on behind a partition, and the pages after the first 10 s, get only the second rule.
+A node that ran on behind a partition, and the pages after the first 10 s, get only the second rule. So does one whose queries a flood suppresses for 10 s, or while no source has a new handover. A standby gets only the first.
 
-**Tests.** `node.EmptyNodeFetchesHandoverBeforeItsFirstLink`, `node.EmptyNodeDoesNotStartOnConflictingHandovers` and `node.NodeWithForgedHandoverToAuthenticSetHalts` fail without the rules.
+**Tests.** `node.EmptyNodeFetchesHandoverBeforeItsFirstLink`, `node.EmptyNodeDoesNotStartOnConflictingHandovers` and `node.NodeWithForgedHandoverToAuthenticSetServesNoCertificate` fail without the rules.
 `members.OnlyOverAThirdOfLatestSetRefuteHandovers` guards the threshold.
 
-**Cost.** Such a start takes up to 2 s longer if a sampled address hangs. One liar with a quorum of retired keys can refuse a start to a node that lacks their handover, until its operator imports from trusted nodes. One message of 58 bytes for each link and member set.
+**Cost.** Such a start takes up to 2 s longer if a sampled address hangs, and 10 s if half of the ports decline. One liar with a quorum of retired keys can refuse a start to a node that lacks their handover, until its operator imports from trusted nodes. One message of 58 bytes for each link and member set.

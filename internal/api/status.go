@@ -56,7 +56,7 @@ func (server *Server) handleReadiness(response http.ResponseWriter, request *htt
 // checkFork refuses to serve certificates on a forked node.
 func checkFork(status NodeStatus) error {
 	if status.IsForked {
-		return newProblem(document.ProblemForked, "the node holds two headers for one batch and serves no certificates: %s", status.Reason)
+		return newProblem(document.ProblemForked, "the node has evidence of a fork and serves no certificates: %s", status.Reason)
 	}
 	return nil
 }

@@ -9,6 +9,16 @@ import (
 
 // admitFrame implements transport.Config.AdmitFrame. A remote signer needs no filter for replies, because it counts only signed ones.
 func (n *node) admitFrame(from transport.PeerID, identityKey [32]byte, frame []byte) bool {
-	needsCurrentKey := n.signer != nil && wire.IsRecoveryReply(frame) || wire.HasBodyType[*wire.HandoverDigest](frame)
-	return !needsCurrentKey || restart.IsReplyKeyValid(n.getVerifier(), n.services.membership.GetNamedSet(), protocol.MemberID(from), identityKey)
+	isDigest := wire.HasBodyType[*wire.HandoverDigest](frame)
+	if !isDigest && (n.signer == nil || !wire.IsRecoveryReply(frame)) {
+		return true
+	}
+	latest := n.getVerifier()
+	if isDigest {
+		// A digest for a later set could wait in the queue until that set has retired identityKey.
+		if message, err := wire.Decode(frame); err != nil || message.Body.(*wire.HandoverDigest).SetNumber > latest.MemberSet.Number {
+			return false
+		}
+	}
+	return restart.IsReplyKeyValid(latest, n.services.membership.GetNamedSet(), protocol.MemberID(from), identityKey)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,15 +46,20 @@ func buildRotationHandover(t *testing.T, cluster *nodetest.Cluster, timeOffsetMi
 // serveHandovers answers directory queries at the address of the stopped member at index, each after delay.
 func serveHandovers(t *testing.T, cluster *nodetest.Cluster, index int, delay time.Duration, handovers ...protocol.Handover) {
 	t.Helper()
+	serveQueries(t, cluster, index, func(string, []byte) []byte {
+		time.Sleep(delay)
+		return codec.Encode(&wire.Directory{Handovers: handovers})
+	})
+}
+
+func serveQueries(t *testing.T, cluster *nodetest.Cluster, index int, answerQuery transport.QueryHandler) {
+	t.Helper()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", cluster.Members[index].Config.PeerListenAddress)
 	require.NoError(t, err)
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
 	server.Go(func() {
-		transport.ServeQueries(t.Context(), listener, 16, cluster.Trust.GetVerifier(0).NetworkID, func(string, []byte) []byte {
-			time.Sleep(delay)
-			return codec.Encode(&wire.Directory{Handovers: handovers})
-		})
+		transport.ServeQueries(t.Context(), listener, 16, cluster.Trust.GetVerifier(0).NetworkID, answerQuery)
 	})
 }
 
@@ -78,6 +84,7 @@ func TestEmptyNodeFetchesHandoverBeforeItsFirstLink(t *testing.T) {
 		require.False(t, admitFrame(1, cluster.Trust.GetVerifier(0).MemberSet.Members[1].IdentityKey, frame), "the key is retired")
 		require.True(t, admitFrame(1, handover.Update.Updated[0].IdentityKey, frame))
 	}
+	require.False(t, admitFrame(1, handover.Update.Updated[0].IdentityKey, codec.Encode(&wire.Message{Body: &wire.HandoverDigest{SetNumber: 2}})), "the next set may retire the key")
 }
 
 func TestEmptyNodeDoesNotStartOnConflictingHandovers(t *testing.T) {
@@ -105,8 +112,25 @@ func TestEmptyNodeDoesNotStartOnConflictingHandovers(t *testing.T) {
 	}
 }
 
+func TestEmptyNodeRepeatsDeclinedQuery(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	serveHandovers(t, cluster, 1, 0, *buildRotationHandover(t, cluster, 1, 1, 2, 3))
+	authentic := codec.Encode(&wire.Directory{Handovers: []protocol.Handover{*buildRotationHandover(t, cluster, 0, 1, 2, 3)}})
+	var queryCount atomic.Int32
+	serveQueries(t, cluster, 2, func(string, []byte) []byte {
+		if queryCount.Add(1) <= 3 {
+			return nil
+		}
+		return authentic
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.ErrorIs(t, node.Run(ctx, cluster.Members[0].Config, cluster.Members[0].Environment), protocol.ErrConflictingHandover)
+}
+
 // The node gets no old batches, as from peers that have pruned them, so its back-fill cannot find the authentic handover.
-func TestNodeWithForgedHandoverToAuthenticSetHalts(t *testing.T) {
+func TestNodeWithForgedHandoverToAuthenticSetServesNoCertificate(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
 	misled := cluster.Members[3]
@@ -133,8 +157,9 @@ func TestNodeWithForgedHandoverToAuthenticSetHalts(t *testing.T) {
 	}
 
 	cluster.StartMember(3)
-	status := cluster.WaitForStatus(3, hasReason("fork"))
-	require.Equal(t, document.StateHalted, status.State)
+	cluster.WaitForStatus(3, hasReason("history_disputed"))
+	_, err = misled.Client.GetBatch(t.Context(), forged.Certificate.Header.Batch)
+	require.ErrorContains(t, err, "serves no certificates")
 	cluster.WaitForProgress(0, 3)
 }
 

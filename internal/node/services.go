@@ -148,7 +148,9 @@ func (n *node) buildMembersConfig(offenders *admission.Offenders, canVote func()
 }
 
 func (n *node) startMembership() (*members.Service, error) {
-	service, err := members.New(n.buildMembersConfig(&n.admission.Offenders, n.status.CanVote))
+	membersConfig := n.buildMembersConfig(&n.admission.Offenders, n.status.CanVote)
+	membersConfig.IsHistoryDisputed = &n.status.IsHistoryDisputed
+	service, err := members.New(membersConfig)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ const DESCRIPTIONS = new Map(Object.entries({
   awaiting_horizon: "The node waits out the rounds in which it may have voted before a restart or pause.",
   vote_log_unconfirmed: "After a reboot, a restore or a missed member change the vote log may be old, so the node needs replies from a quorum of other members.",
   previous_link_open: "Peers wait for the link of this member's previous process to time out, which takes up to 15 s after a power loss or a partition.",
+  history_disputed: "Over a third of the members trust other handovers, so the node serves no certificates. Compare its member.set with other firms'.",
   vote_log_lost: "The vote log is missing, damaged or out of date, so the node needs a quorum of other voting members.",
   not_a_member: "The node's keys are not in the current member set. A joining node waits until the members admit it.",
   keys_missing: "The member has rotated its keys, and the node's key file lacks the new ones. Install the key file that the rotation wrote.",

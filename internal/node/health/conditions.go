@@ -14,9 +14,10 @@ import (
 
 // The reasons for the state recovering that lie outside the engine.
 const (
-	reasonVoteLogFull consensus.Reason = "vote_log_full"
-	reasonVoteLogSlow consensus.Reason = "vote_log_slow"
-	reasonClockOffset consensus.Reason = "clock_offset"
+	reasonVoteLogFull     consensus.Reason = "vote_log_full"
+	reasonVoteLogSlow     consensus.Reason = "vote_log_slow"
+	reasonClockOffset     consensus.Reason = "clock_offset"
+	reasonHistoryDisputed consensus.Reason = "history_disputed"
 )
 
 // laggingBatchCount late batches in succession make a voting node report the state recovering.
@@ -60,11 +61,12 @@ type Snapshot struct {
 // conditions holds everything that a member's status depends on.
 type conditions struct {
 	Snapshot
-	self            protocol.MemberID
-	freshness       freshness.State
-	lastTimelyBatch uint64
-	isPaused        bool
-	hasCaughtUp     bool
+	self              protocol.MemberID
+	freshness         freshness.State
+	lastTimelyBatch   uint64
+	isPaused          bool
+	hasCaughtUp       bool
+	isHistoryDisputed bool
 
 	isVoteLogFull, isVoteLogSlow                                    bool
 	areSignerKeysMissing, isSignerClockWrong, hasSignerClockStepped bool
@@ -76,6 +78,8 @@ func (c *conditions) findObstacle() consensus.Reason {
 	switch {
 	case c.State == consensus.StateHalted:
 		return ""
+	case c.isHistoryDisputed:
+		return reasonHistoryDisputed
 	case c.isPaused:
 		return consensus.ReasonCatchingUp
 	case c.Reason == consensus.ReasonNotMember, c.Reason == consensus.ReasonStandby, c.Reason == consensus.ReasonSignerUnreachable:
@@ -115,7 +119,7 @@ func (c *conditions) computeStatus() api.NodeStatus {
 		PeerCount: c.PeerCount, ClockOffsetMillis: c.ClockOffset.Milliseconds(), IsIsolated: c.IsIsolated,
 		IsStale: c.freshness.IsStale, IsCatchingUp: c.MayLackBatch() || c.isPaused, MayLackDeliveredBatch: !c.hasCaughtUp,
 		HasUnstoredProof: c.hasUnstoredProof,
-		IsForked:         reason == consensus.ReasonFork,
+		IsForked:         reason == consensus.ReasonFork || c.isHistoryDisputed,
 	}
 	isOutsideRounds := state == consensus.StateHalted || reason == consensus.ReasonNotMember || reason == consensus.ReasonStandby
 	hasUnservedBatch := c.Batch > c.freshness.Batch

@@ -26,6 +26,8 @@ type Board struct {
 	// hasCaughtUp means that some snapshot of this process has lacked no batch.
 	hasCaughtUp atomic.Bool
 
+	// IsHistoryDisputed is set while more members than can be faulty trust other handovers.
+	IsHistoryDisputed atomic.Bool
 	// IsVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
 	IsVoteLogFull atomic.Bool
 	// These are set while the disk keeps a proof from becoming durable, so that the node prepares no header that convicts on it.
@@ -68,6 +70,7 @@ func (board *Board) readConditions() conditions {
 	return conditions{
 		Snapshot: *snapshot, self: board.self, freshness: state, lastTimelyBatch: board.Freshness.GetLastTimelyBatch(),
 		isPaused:              snapshot.Pauses.IsPaused(now),
+		isHistoryDisputed:     board.IsHistoryDisputed.Load(),
 		hasCaughtUp:           board.hasCaughtUp.Load(),
 		hasUnstoredProof:      board.isProofWriteFailing.Load() || board.isProofWriteSlow.Load(),
 		isVoteLogFull:         board.IsVoteLogFull.Load() || board.isProofWriteFailing.Load(),

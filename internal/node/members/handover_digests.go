@@ -46,12 +46,11 @@ func (c *digestComparison) takeSends() (sends []consensus.Send) {
 	return sends
 }
 
-// addDigest reports whether received makes the dissenters of the latest member set more than can be faulty.
-// It ignores a digest for a later set, because this node sends its own on reaching that set and gets a reply.
-func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.HandoverDigest) (isRefuted bool) {
+// addDigest ignores a digest for a later set, because this node sends its own on reaching that set and gets a reply.
+func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.HandoverDigest) {
 	latest := c.trust.GetLatestVerifier()
 	if received.SetNumber > latest.MemberSet.Number {
-		return false
+		return
 	}
 	expected := c.computeDigest(received.SetNumber)
 	if received.Digest != expected && !received.IsReply {
@@ -59,25 +58,32 @@ func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.Hand
 		c.sends = append(c.sends, consensus.Send{To: []protocol.MemberID{from}, Message: &wire.Message{Body: reply}})
 	}
 	if received.SetNumber != latest.MemberSet.Number || received.SetNumber == 0 || latest.MemberSet.FindMember(from) == nil {
-		return false
+		return
 	}
 	if c.dissentSetNumber != received.SetNumber {
 		c.dissenters, c.dissentSetNumber = make(map[protocol.MemberID]struct{}), received.SetNumber
 	}
-	previousCount, faultLimit := len(c.dissenters), protocol.ComputeFaultLimit(latest.GetMemberCount())
 	if delete(c.dissenters, from); received.Digest != expected {
 		c.dissenters[from] = struct{}{}
 	}
-	return previousCount <= faultLimit && len(c.dissenters) > faultLimit
 }
 
-// handleDigest halts this process without reporting a fork, because a report would count towards halting the other members.
-func (service *Service) handleDigest(from protocol.MemberID, received *wire.HandoverDigest) {
-	if !service.digests.addDigest(from, received) {
+// isDisputed reports whether the dissenters of the latest member set are more than can be faulty.
+// A later handover ends that, because the keys that it retires may have been among them.
+func (c *digestComparison) isDisputed() bool {
+	latest := c.trust.GetLatestVerifier()
+	return c.dissentSetNumber == latest.MemberSet.Number && len(c.dissenters) > protocol.ComputeFaultLimit(latest.GetMemberCount())
+}
+
+// reportDispute reports no fork to the peers, because that would count towards halting them.
+func (service *Service) reportDispute() {
+	isDisputed := service.digests.isDisputed()
+	if service.isHistoryDisputed == nil || service.isHistoryDisputed.Swap(isDisputed) == isDisputed {
 		return
 	}
-	service.logger.Error("more members than can be faulty trust other handovers, so this node's history may be forged with retired keys; it halts. "+
-		"Compare member.set with other members'. If it differs, delete the data directory and the vote log, and restore member.set from a trusted member",
-		"member_set", received.SetNumber, "members", slices.Sorted(maps.Keys(service.digests.dissenters)))
-	service.engine.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(consensus.ReasonFork) })
+	if service.engine.WakeLoop(); isDisputed {
+		service.logger.Error("more members than can be faulty trust other handovers, so this node serves no certificates: its history may be forged with retired keys. "+
+			"Compare member.set with other members'. If it differs, delete the data directory and the vote log, and restore member.set from a trusted member",
+			"member_set", service.digests.dissentSetNumber, "members", slices.Sorted(maps.Keys(service.digests.dissenters)))
+	}
 }

@@ -21,16 +21,19 @@ func buildComparison(timeOffsetMillis int64) *digestComparison {
 func TestOnlyOverAThirdOfLatestSetRefuteHandovers(t *testing.T) {
 	own, other := buildComparison(0), buildComparison(1)
 	addDigest := func(from protocol.MemberID, source *digestComparison, setNumber uint32) bool {
-		return own.addDigest(from, &wire.HandoverDigest{SetNumber: setNumber, Digest: source.computeDigest(setNumber)})
+		own.addDigest(from, &wire.HandoverDigest{SetNumber: setNumber, Digest: source.computeDigest(setNumber)})
+		return own.isDisputed()
 	}
 	for _, from := range []protocol.MemberID{1, 1, 2, 7} {
 		require.False(t, addDigest(from, other, 2), "member=%d is faulty or has left", from)
 	}
 	require.False(t, addDigest(3, other, 1), "the digest is for a retired set")
-	require.False(t, own.addDigest(3, &wire.HandoverDigest{SetNumber: 3}), "the digest is for an unknown set")
+	own.addDigest(3, &wire.HandoverDigest{SetNumber: 3})
+	require.False(t, own.isDisputed(), "the digest is for an unknown set")
 	require.False(t, addDigest(2, own, 2))
 	require.False(t, addDigest(3, other, 2), "member 2 has withdrawn its dissent")
 	require.True(t, addDigest(4, other, 2))
+	require.False(t, addDigest(4, own, 2))
 }
 
 func TestDifferingDigestGetsOneReply(t *testing.T) {
@@ -40,4 +43,16 @@ func TestDifferingDigestGetsOneReply(t *testing.T) {
 	own.addDigest(1, other.takeSends()[0].Message.Body.(*wire.HandoverDigest))
 	require.Len(t, own.dissenters, 1)
 	require.Empty(t, own.takeSends())
+}
+
+func TestLaterHandoverEndsDispute(t *testing.T) {
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	_, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{3}}, nil)
+	comparison := &digestComparison{trust: network.Trust}
+	for _, from := range []protocol.MemberID{1, 2} {
+		comparison.addDigest(from, &wire.HandoverDigest{SetNumber: 1})
+	}
+	require.True(t, comparison.isDisputed())
+	next.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+	require.False(t, comparison.isDisputed())
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,12 +19,12 @@ import (
 )
 
 const (
-	// fetchSourceCount is the number of members that FetchHandovers asks. If a third lie, it misses every honest one with a probability of 2e-8.
+	// fetchSourceCount is the number of members that FetchHandovers asks. If a third lie, all of them do with a probability of 2e-8.
 	fetchSourceCount = 16
 	// A source has fetchPageTimeout for each page. After fetchTimeout, the running node fetches the remaining pages from any peer.
 	fetchPageTimeout, fetchTimeout = 2 * time.Second, 10 * time.Second
-	// fetchPagesPerSecond is half of a peer port's limit for queries.
-	fetchPagesPerSecond = 4
+	// fetchQueriesPerSecond limits the queries to each source, which mostly repeat declined ones.
+	fetchQueriesPerSecond = 10
 )
 
 // handoverSource is a peer port that has supplied the handovers up to setNumber.
@@ -32,6 +33,8 @@ type handoverSource struct {
 	setNumber uint32
 	// page is the latest response, or nil if the query failed.
 	page *wire.Directory
+	// hasDeclined means that the port has closed the latest query's connection without a response, as it does beyond its rate limit.
+	hasDeclined bool
 }
 
 // FetchHandovers asks several peer ports for the handovers that this node lacks, and waits for all of them. If two supply valid
@@ -59,25 +62,33 @@ func sampleSources(manager *membership.Manager, trust *protocol.TrustStore) (sou
 }
 
 // fetchPages adds the valid handovers of sources to trust. It fails only on a conflict.
+// Once it has added one, it repeats declined queries while they are at least as many as the complete answers, because anyone can exhaust a port's rate limit.
 func fetchPages(ctx context.Context, trust *protocol.TrustStore, sources []*handoverSource) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	for limiter := rate.NewLimiter(fetchPagesPerSecond, fetchPagesPerSecond); len(sources) > 0 && limiter.Wait(ctx) == nil; {
+	known, completeCount := trust.GetLatestVerifier(), 0
+	for limiter := rate.NewLimiter(fetchQueriesPerSecond, 1); len(sources) > 0 && limiter.Wait(ctx) == nil; {
 		var queries sync.WaitGroup
 		for _, source := range sources {
 			queries.Go(func() { source.queryPage(ctx, trust.GetLatestVerifier().NetworkID) })
 		}
 		queries.Wait()
-		var remaining []*handoverSource
+		var remaining, declining []*handoverSource
 		for _, source := range sources {
 			switch hasMore, err := source.addPage(trust); {
 			case errors.Is(err, protocol.ErrConflictingHandover):
 				return fmt.Errorf("the peer at %s contradicts another: %w", source.address, err)
 			case hasMore:
 				remaining = append(remaining, source)
+			case source.hasDeclined:
+				declining = append(declining, source)
+			case source.page != nil:
+				completeCount++
 			}
 		}
-		sources = remaining
+		if sources = remaining; trust.GetLatestVerifier() != known && len(declining) >= completeCount {
+			sources = append(sources, declining...)
+		}
 	}
 	return nil
 }
@@ -86,6 +97,7 @@ func (source *handoverSource) queryPage(ctx context.Context, networkID protocol.
 	ctx, cancel := context.WithTimeout(ctx, fetchPageTimeout)
 	defer cancel()
 	encoded, err := transport.SendQuery(ctx, source.address, networkID, codec.Encode(&wire.DirectoryRequest{SetNumber: source.setNumber}))
+	source.hasDeclined = err == nil && len(encoded) == 0 || errors.Is(err, syscall.ECONNRESET)
 	if source.page = new(wire.Directory); err != nil || codec.Decode(encoded, source.page) != nil {
 		source.page = nil
 	}

@@ -49,6 +49,7 @@ type Service struct {
 	links               *core.Links
 	engine              *core.EngineHandle
 	handleSuspectedFork func(*evidence.Fork)
+	isHistoryDisputed   *atomic.Bool
 
 	claimQuota *admission.Quota
 	// events bounds each peer's messages. Its calls run on the service's goroutine.
@@ -98,6 +99,8 @@ type Config struct {
 	// CanVote is called concurrently. The service signs readiness only while it returns true.
 	CanVote             func() bool
 	HandleSuspectedFork func(*evidence.Fork)
+	// IsHistoryDisputed is set by the service. It is nil for a node that waits for its admission.
+	IsHistoryDisputed *atomic.Bool
 }
 
 // New returns the service of a member. It precedes the voting loop.
@@ -122,7 +125,7 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 		logger: config.Logger, trust: config.Trust, clock: config.Clock, identity: config.Identity, links: config.Links, engine: config.Engine, handleSuspectedFork: config.HandleSuspectedFork,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
 		events:     core.NewInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
-		digests:      digestComparison{trust: config.Trust},
+		digests: digestComparison{trust: config.Trust}, isHistoryDisputed: config.IsHistoryDisputed,
 		applicantKey: applicantKey, readinessWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	service.failureReports.Interval = time.Second / claimRate
@@ -263,7 +266,7 @@ func (service *Service) advanceManager(ctx context.Context, events []core.Event)
 		if next.Call != nil {
 			next.Call(service.clock.ReadInstant())
 		} else if digest, isDigest := next.Message.Body.(*wire.HandoverDigest); isDigest {
-			service.handleDigest(next.From, digest)
+			service.digests.addDigest(next.From, digest)
 		} else {
 			service.manager.HandleMessage(next.From, next.Message.Body)
 		}
@@ -274,6 +277,7 @@ func (service *Service) advanceManager(ctx context.Context, events []core.Event)
 		channels.SendSignal(service.events.Wake) // The engine may have added the set after SetHead.
 		service.digests.sendDigest(service.links.SamplePeers(math.MaxInt)...)
 	}
+	service.reportDispute()
 	for _, query := range actions.Queries {
 		startQuery(ctx, service, query.Address, query.Request, func(directory *wire.Directory) { service.manager.HandleQueryResponse(query.Address, directory) })
 	}
