@@ -88,6 +88,7 @@ func (n *node) awaitSignerKeys(ctx context.Context) error {
 // watchRemoval sends the keys at path to removed once their member has left, which the node may have to learn from its peers.
 func (n *node) watchRemoval(ctx context.Context, path string, removed chan<- []*remote.Identity) {
 	var stored []*remote.Identity
+	var query members.RemovalQuery
 	membersConfig := n.buildMembersConfig(nil, nil)
 	former := members.NewIdentity(n.config, n.trust)
 	membersConfig.Identity = former
@@ -99,7 +100,7 @@ func (n *node) watchRemoval(ctx context.Context, path string, removed chan<- []*
 		return stored, err
 	})
 	for delay := leaverSignerTimeout; channels.WaitForDelay(ctx, delay); delay = backoff.DoubleDelay(delay, 0, maxRemovalQueryInterval) {
-		if former.LoadKeys() == nil && (former.HasLeft() || members.FetchRemoval(ctx, membersConfig) == nil) {
+		if former.LoadKeys() == nil && (former.HasLeft() || query.FetchRemoval(ctx, membersConfig) == nil) {
 			removed <- stored
 			return
 		}

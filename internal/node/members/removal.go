@@ -12,9 +12,19 @@ import (
 
 var errNotRemoved = errors.New("no handover has removed the member")
 
+// RemovalQuery remembers what its earlier fetches have seen, so that one which only holders of retired keys answer cannot undo that.
+type RemovalQuery struct {
+	// untrusted holds the valid handovers that have not removed the member, and conflict the error of the first contradiction.
+	untrusted []*protocol.Handover
+	conflict  error
+}
+
 // FetchRemoval is like [Service.FetchHandovers] for a node that has no service yet. It trusts the handovers only if
 // they have removed the member of config.Identity, and otherwise returns an error. It signs nothing.
-func FetchRemoval(ctx context.Context, config Config) error {
+func (query *RemovalQuery) FetchRemoval(ctx context.Context, config Config) error {
+	if query.conflict != nil {
+		return query.conflict
+	}
 	settings := config.Identity.config
 	state, err := membershipstate.ReadState(config.StateFiles, settings.DataDirectory)
 	if err != nil {
@@ -24,9 +34,16 @@ func FetchRemoval(ctx context.Context, config Config) error {
 		Trust: config.Trust, Self: membership.NoMember, GenesisAddresses: config.GenesisAddresses, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		BootstrapAddresses: settings.BootstrapAddresses, AdvertisedAddress: settings.AdvertisedAddress,
 	}, config.Clock.ReadInstant(), state)
-	sources := sampleSources(manager, config.Trust)
+	sources, trustedCount := sampleSources(manager, config.Trust), len(config.Trust.ListHandovers())
 	return config.Trust.AddAtomically(func(staged *protocol.TrustStore) error {
-		if err := fetchPages(ctx, staged, sources); err != nil || config.Identity.hasLeftIn(staged) {
+		_, err := staged.AddHandovers(query.untrusted)
+		if err == nil {
+			err = fetchPages(ctx, staged, sources)
+		}
+		if query.untrusted = staged.ListHandovers()[trustedCount:]; errors.Is(err, protocol.ErrConflictingHandover) {
+			query.conflict = err
+		}
+		if err != nil || config.Identity.hasLeftIn(staged) {
 			return err
 		}
 		return errNotRemoved
