@@ -72,8 +72,10 @@ func TestSmallerSumsReplaceNoCommitCertificate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newModelCluster(t, 7, 6)
-			addSum(c.nodes[0], c.signCurrentRound(protocol.TypeCommit, 0, 1, 2))
-			addSum(c.nodes[0], c.signCurrentRound(protocol.TypeCommit, 3, 4))
+			// A relayed sum is verified once it contains three earlier ones.
+			for _, signers := range [][]int{{0}, {1}, {2}, {0, 1, 2}, {3}, {4}, {3, 4}, {2, 3, 4}} {
+				addSum(c.nodes[0], c.signCurrentRound(protocol.TypeCommit, signers...))
+			}
 			c.runFor(proofTimeout)
 			relaySum(c.signCurrentRound(protocol.TypeCommit, 0, 1, 2, 3, 4), c.nodes...)
 			c.runFor(proofTimeout)

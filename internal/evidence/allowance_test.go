@@ -108,9 +108,10 @@ func TestForgedCertificatesDelayNoVoteOfTheirSender(t *testing.T) {
 	chain := buildUnknownSetChain(c, wire.MaxChainCertificateCount)
 	for index := range chain.Certificates {
 		chain.Certificates[index].MemberSetHash, chain.Certificates[index].Round = c.verifier.MemberSetHash, 1000+uint64(index/8)
+		chain.Certificates[index].VoteSignature[1] = byte(index % 8)
 	}
 	deliverMessage(0, chain, c.nodes[:2]...)
-	c.requireProofs(c.faultyMembers)
+	require.Less(t, c.requireProofs(c.faultyMembers), 3*time.Second)
 }
 
 // hideAmongForgeries gives the first node a commit vote of member 0 between forged sums about its round, and the second node its skip vote.

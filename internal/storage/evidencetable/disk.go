@@ -60,8 +60,8 @@ type disk struct {
 	// file is nil before the first commit.
 	file    *file
 	watched *statefile.File
-	// repairAttemptCount counts all repairs, readAttemptCount those that could not read some pages, and outageAttemptCount
-	// those that could read none. They require writeMutex.
+	// repairAttemptCount counts all repairs, readAttemptCount those that could not read a few pages, and outageAttemptCount
+	// those that could not read many. They require writeMutex.
 	repairAttemptCount, readAttemptCount, outageAttemptCount int
 }
 

@@ -21,9 +21,11 @@ import (
 // repairSuffix names the file that receives the intact records of a damaged table. While it exists, the table counts as damaged.
 const repairSuffix = ".repair"
 
-// Read errors may pass. A repair gives up on the unreadable pages only after maxReadAttemptCount calls that could read others, or after
-// maxOutageAttemptCount in which none was readable.
+// Read errors may pass. A repair gives up on a few bad pages after maxReadAttemptCount calls, and in an outage only after maxOutageAttemptCount.
 const maxReadAttemptCount, maxOutageAttemptCount = 15, 300
+
+// Holes and cached pages stay readable in an outage. It shows in over maxBadPageCount unreadable pages, or more than have readable content.
+const maxBadPageCount = 16
 
 // Schema tells a repair which records cannot be derived from others.
 type Schema struct {
@@ -86,14 +88,15 @@ func (d *disk) copyIntactRecords(ctx context.Context, source *os.File, destinati
 	loader := &pageLoader{descriptor: source, tree: tree{pageCount: uint64(status.Size() / pageSize)}}
 	var batch []record
 	var readErr error
-	attemptCount, maxAttemptCount := &d.outageAttemptCount, maxOutageAttemptCount
+	readableCount, unreadableCount := 0, 0
 	for id := uint64(metaPageCount); id < loader.pageCount; id++ {
 		content, err := loader.readPages(id, 1)
-		if err = cmp.Or(err, d.callFaultHook(diskfault.OperationRead)); err == nil {
-			attemptCount, maxAttemptCount = &d.readAttemptCount, maxReadAttemptCount
+		if err = cmp.Or(err, d.callFaultHook(diskfault.OperationRead)); err != nil {
+			unreadableCount++
 		}
 		// The overflow of a page holds values, which a peer can make look like a leaf.
 		if readErr = cmp.Or(readErr, err); err == nil && content.readUint64(0) == id {
+			readableCount++
 			if whole, err := loader.readPage(id); err == nil {
 				content = whole
 			} else if errors.Is(err, syscall.EIO) {
@@ -113,6 +116,10 @@ func (d *disk) copyIntactRecords(ctx context.Context, source *os.File, destinati
 	}
 	if readErr == nil {
 		return nil
+	}
+	attemptCount, maxAttemptCount := &d.readAttemptCount, maxReadAttemptCount
+	if unreadableCount > min(readableCount, maxBadPageCount) {
+		attemptCount, maxAttemptCount = &d.outageAttemptCount, maxOutageAttemptCount
 	}
 	if *attemptCount++; *attemptCount >= maxAttemptCount {
 		return nil

@@ -370,6 +370,31 @@ func TestRepairOutlastsReadErrorsAndGivesUpOnlyOnALastingOne(t *testing.T) {
 	}
 }
 
+func TestRepairOutlastsAnOutageInWhichCachedPagesAreReadable(t *testing.T) {
+	for recordCount, isCached := range map[int]func(readCount int) bool{
+		100:  func(readCount int) bool { return readCount == 1 },
+		3000: func(readCount int) bool { return readCount%4 != 0 },
+	} {
+		f := newFixture(t, testMaxSize)
+		f.storeRecords(recordCount)
+		readCount, isOutage := 0, true
+		f.options.FaultHook = func(operation diskfault.Operation, _ string) error {
+			if readCount++; isOutage && operation == diskfault.OperationRead && !isCached(readCount) {
+				return syscall.EIO
+			}
+			return nil
+		}
+		f.editFile(func(content page) { content[metaRootOffset]++ })
+		for range maxReadAttemptCount + 1 {
+			readCount = 0
+			require.Error(t, f.RepairFile(t.Context(), testSchema), "recordCount=%d", recordCount)
+		}
+		isOutage = false
+		f.repairTable()
+		require.Equal(t, recordCount, f.countRecords())
+	}
+}
+
 func TestFaultInMappingIsDamage(t *testing.T) {
 	f := newFixture(t, testMaxSize)
 	f.storeRecords(300)
