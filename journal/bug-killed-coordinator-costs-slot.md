@@ -20,3 +20,5 @@ A member now also complains if it lost the link within a delay bound before the 
 
 **Open.** With syncs of up to 30, 35 and 40 ms, 0, 1 and 16 of 50 simulated instants cost a slot. Rounds then already fill the period, and a skipped round adds at least a sync and a trip.
 With three real clusters on two cores, 8 of 28 kills cost a slot if the previous batch had overrun its own by more than 60 ms, and none of the other 107.
+
+`sim.KnownIssueKilledCoordinatorCostsSlotWithSlowSyncs` shows what remains, at syncs of up to 100 ms.
