@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // latenessMeter sums how long a watch has waited for certificates that the client knew to exist.
@@ -37,6 +39,28 @@ func (meter *latenessMeter) endWait(batch uint64, receivedAt time.Time) {
 		wait = receivedAt.Sub(seenAt)
 	}
 	meter.lateness = max(0, meter.lateness+max(0, wait)-computeToleratedDelay(meter.client.getParameters()))
+}
+
+// checkFirstCertificate returns ErrStalled if another node shows that first, from streamNodeURL, was older than the default stall timeout.
+// The local clock can be wrong, so it only spares the requests for a recent certificate.
+func (client *Client) checkFirstCertificate(ctx context.Context, streamNodeURL string, first *document.Certificate) error {
+	receivedAt, certifiedAt, maxAge := time.Now(), time.UnixMilli(first.TimeUnixMillis), computeStallTimeout(client.getParameters())
+	if receivedAt.Sub(certifiedAt) <= maxAge {
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	client.askAllNodes(ctx, func(ctx context.Context, _ int, nodeURL string) error {
+		if nodeURL == streamNodeURL {
+			return nil
+		}
+		latest, err := client.fetchLatestBatch(ctx, nodeURL)
+		if err == nil && time.UnixMilli(latest.TimeUnixMillis).Sub(certifiedAt) > maxAge+time.Since(receivedAt) {
+			cancel(fmt.Errorf("%w: the stream starts at batch=%d, and another node has batch %d", ErrStalled, first.Batch, latest.Batch))
+		}
+		return err
+	})
+	return context.Cause(ctx)
 }
 
 // pollOtherNodes requests the latest batch of one node other than the first and streamNodeURL after each timeout of rule, until ctx ends.

@@ -60,7 +60,7 @@ var eventKinds = map[string]func() eventDecoder{}
 
 // WatchOptions configures [Client.Watch]. The zero value is valid.
 type WatchOptions struct {
-	// FromBatch is the first batch. If it is 0, the first node that delivers a certificate chooses it.
+	// FromBatch is the first batch. If it is 0, it is that of the first certificate that no other node shows to be outdated.
 	FromBatch uint64
 	// StallTimeout is how far a stream may fall behind the rate of certified
 	// time before the next node is tried. That covers a silent node and one that
@@ -197,7 +197,11 @@ func (state *watchState) deliverCertificate(ctx context.Context, nodeURL string,
 	if err != nil {
 		return err
 	}
-	if state.nextBatch > 0 && certificate.Batch != state.nextBatch {
+	if state.nextBatch == 0 {
+		if err := state.client.checkFirstCertificate(ctx, nodeURL, certificate); err != nil {
+			return err
+		}
+	} else if certificate.Batch != state.nextBatch {
 		return fmt.Errorf("%w: batch=%d, expected %d", ErrInvalidAnswer, certificate.Batch, state.nextBatch)
 	}
 	if state.fatalErr = checkChain(state.parent, certificate); state.fatalErr != nil {

@@ -162,3 +162,25 @@ func TestWatchStopsWhenEveryNodeIsInvalid(t *testing.T) {
 	assert.ErrorIs(t, err, protocol.ErrUnknownMemberSet)
 	assert.Empty(t, actual)
 }
+
+func TestLyingNodeCannotStartWatchAtOldBatch(t *testing.T) {
+	startMillis := time.Now().Add(-time.Hour).UnixMilli()
+	longChain := network.BuildChain(200, func(header *protocol.Header) { header.TimeUnixMillis = startMillis + 500*int64(header.Batch) })
+	honest := startHonestNode(t, longChain...)
+	recent := startFaultyNode(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/v1/events" {
+			http.NotFound(response, request)
+			return
+		}
+		_, _ = fmt.Fprint(response, encodeEvents(t, longChain[198]))
+	})
+	var causes []error
+	options := client.WatchOptions{OnRetry: func(err error) { causes = append(causes, err) }}
+	err := newClient(t, startConstantNode(t, encodeEvents(t, longChain[0]), false), recent, honest.URL).Watch(t.Context(), options, func(event client.Event) error {
+		assert.EqualValues(t, 199, event.Certificate.Batch)
+		return errFinished
+	})
+	require.ErrorIs(t, err, errFinished)
+	require.Len(t, causes, 1)
+	require.ErrorIs(t, causes[0], client.ErrStalled)
+}

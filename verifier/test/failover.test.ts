@@ -105,6 +105,20 @@ test('a watch keeps a stale stream until another node has a later batch', async 
   assert.deepEqual(await traceOutage(context, 30_000, 20_000), ['0s batch=1', '1s current=false', '1s leaderless=2', '20s retry', '20s current=true', '20s batch=2', 'third.invalid']);
 });
 
+test('a lying node cannot start a watch at an old batch', async (context) => {
+  const pool = new NodePool(store, [OWN_URL, 'http://second.invalid', 'http://third.invalid'], {});
+  const buildCertificate = (batch: number) => ({ batch, time_unix_ms: batch * PERIOD_MILLIS });
+  context.mock.method(globalThis, 'fetch', async (url: string) => new Response(`event: certificate\ndata: ${url.startsWith(OWN_URL) ? 1 : 199}\n\n`));
+  context.mock.method(pool, 'fetchLatestBatch', async ({ remote }: NodeSession) => buildCertificate(remote === pool.nodes[2] ? 200 : 1));
+  context.mock.method(pool, 'verifyEvent', async (content: Uint8Array) => ({
+    document: buildCertificate(Number(Buffer.from(content).toString())), header: { round: 1n, parentRound: 0n, time: 0n, memberSetHash: store.sets[0]?.hash },
+  }));
+  for await (const { certificate } of watchBatches(pool, {})) {
+    assert.equal(certificate.batch, 199);
+    break;
+  }
+});
+
 test('a watch leaves a stale stream that falls silent', async (context) => {
   assert.deepEqual(await traceOutage(context, 2000, Infinity), ['0s batch=1', '1s current=false', '1s leaderless=2', '8s retry', '8s current=true', '8s batch=2', 'second.invalid']);
 });

@@ -1,5 +1,7 @@
+import type { Certificate } from './documents.js';
+import { TimeoutError } from './errors.js';
 import type { NodePool } from './node-pool.js';
-import { NodeSession, type RemoteNode, sleepFor } from './node.js';
+import { Deadline, NodeSession, type RemoteNode, sleepFor } from './node.js';
 
 /** Returns the wait for one certificate that adds no lateness: a quarter of a period, and at least 125 ms. */
 export function computeToleratedDelay(pool: NodePool): number {
@@ -35,5 +37,26 @@ export async function pollOtherNodes(pool: NodePool, streamNode: RemoteNode, com
         .then(() => pool.fetchLatestBatch(new NodeSession(node, signal)))
         .catch(() => undefined);
     }
+  }
+}
+
+/**
+ * Throws if another node shows that first, from streamNode, was older than the default stall timeout.
+ * The local clock can be wrong, so it only spares the requests for a recent certificate.
+ */
+export async function checkFirstCertificate(pool: NodePool, streamNode: RemoteNode, first: Certificate, signal: AbortSignal): Promise<void> {
+  const [receivedAt, maxAgeMillis] = [performance.now(), pool.computeStallTimeout()];
+  if (Date.now() - first.time_unix_ms <= maxAgeMillis) return;
+  const requests = new Deadline(signal);
+  try {
+    await Promise.all(pool.nodes.filter((node) => node !== streamNode).map(async (node) => {
+      const latest = await pool.fetchLatestBatch(new NodeSession(node, requests.signal)).catch(() => undefined);
+      if (latest && latest.time_unix_ms - first.time_unix_ms > maxAgeMillis + performance.now() - receivedAt) {
+        throw new TimeoutError(`the stream starts at batch=${first.batch}, and another node has batch ${latest.batch}`);
+      }
+    }));
+    signal.throwIfAborted();
+  } finally {
+    requests.releaseResources();
   }
 }

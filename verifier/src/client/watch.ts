@@ -6,13 +6,13 @@ import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Certificate, Seal } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError, TimeoutError } from './errors.js';
 import { FailbackCounter, FailbackError } from './failback.js';
-import { LatenessMeter, pollOtherNodes } from './lateness.js';
+import { checkFirstCertificate, LatenessMeter, pollOtherNodes } from './lateness.js';
 import { type NodePool, requireAnswer, type Verified } from './node-pool.js';
 import { Deadline, MAX_RESPONSE_SIZE, NodeSession, readChunks, type RemoteNode, sleepFor } from './node.js';
 import { LaterBatchError, type LeaderlessClaim, parseLeaderlessClaim, parseStreamStatus, startOutagePolls, STATUS_INTERVAL_MILLIS, type StreamStatus } from './outage.js';
 
 export interface WatchOptions {
-  /** The first batch. Without it, the first node that delivers a certificate chooses it. */
+  /** The first batch. Without it, it is that of the first certificate that no other node shows to be outdated. */
   readonly fromBatch?: number | undefined;
   /** How far a stream may fall behind the rate of certified time, and its total delay of batches that are known to exist. The default is four periods, and at least 2 s. */
   readonly stallTimeoutMillis?: number | undefined;
@@ -211,6 +211,7 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
     const verified = await pool.verifyEvent(content, session, async (signal) => (replacement = await readFirstNodeCertificate(pool, position, signal)));
     areHandoversLate = verified === replacement;
     const { header, document: certificate } = verified;
+    if (position.nextBatch === undefined) await checkFirstCertificate(pool, sender, certificate, deadline.signal);
     const { parent, nextBatch = certificate.batch } = position;
     requireAnswer('batch', certificate.batch, nextBatch);
     if (parent && !(areConsistent(parent, header) && repeatsParentSeal(header, parent))) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
