@@ -23,7 +23,7 @@ An earlier note rejected the second rule, because `f` liars and one misled node 
 | --- | --- | --- | --- |
 | `f` liars and one retired key halted a node that was cut off across a handover, until its restart. | The dissent of a set that had since retired halted the engine for good. | The node keeps following and voting, and a later handover or an agreeing digest ends the dispute. | `members.LaterHandoverEndsDispute` |
 | By reading, a leaked key's digest could count in the set that retired it. | Its key was checked before it waited in a queue. | A digest for a later set is dropped on arrival. | `node.EmptyNodeFetchesHandoverBeforeItsFirstLink` |
-| 300 anonymous queries a second at each honest port let the forgers win 4 of 5 starts. | A declined query was not repeated. | It is repeated ten times a second, once there is a new handover to confirm. Repeating always would delay by 10 s every first start behind proxies that accept and close. | `node.EmptyNodeRepeatsDeclinedQuery` |
+| 300 anonymous queries a second at each honest port let the forgers win 4 of 5 starts. | A declined query was not repeated. | It is repeated after a random delay of up to 100 ms, once there is a new handover to confirm: 0 of 8 starts. With a fixed 100 ms they still won 6 of 9, probably because that stayed out of phase with the port's tokens. Repeating always would delay by 10 s every first start behind proxies that accept and close. | `node.EmptyNodeRepeatsDeclinedQuery` |
 
 **Rejected (reasoned, not built).**
 
@@ -32,6 +32,7 @@ An earlier note rejected the second rule, because `f` liars and one misled node 
 | Require the next set's first certificate with each handover | Past handovers have none stored, and it needs a format change. |
 | Adopt the handovers of the dissenting members | They may be `f` liars and one misled node. |
 | Sign nothing with a lost log until the operator supplies `member.set` | A backup from before the handover has that file, and is exposed as before. |
+| Do not start while most ports decline | A flood without any key would then keep every restarted member out. |
 | Do not start until some member answers | The forgers answer, and the first start of a network has nobody to ask. |
 | After a vote in a forged set, skip the logged certificates of unknown sets | The forgers chose that vote's set number and round, and the signer signs nothing below them. The operator has to replace `member.set` anyway, and a new vote log is safe then. |
 

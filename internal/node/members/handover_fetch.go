@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -23,8 +23,8 @@ const (
 	fetchSourceCount = 16
 	// A source has fetchPageTimeout for each page. After fetchTimeout, the running node fetches the remaining pages from any peer.
 	fetchPageTimeout, fetchTimeout = 2 * time.Second, 10 * time.Second
-	// fetchQueriesPerSecond limits the queries to each source, which mostly repeat declined ones.
-	fetchQueriesPerSecond = 10
+	// maxFetchDelay bounds the random delay between two queries to a source. A fixed one can stay out of phase with an exhausted rate limit.
+	maxFetchDelay = 100 * time.Millisecond
 )
 
 // handoverSource is a peer port that has supplied the handovers up to setNumber.
@@ -67,7 +67,7 @@ func fetchPages(ctx context.Context, trust *protocol.TrustStore, sources []*hand
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	known, completeCount := trust.GetLatestVerifier(), 0
-	for limiter := rate.NewLimiter(fetchQueriesPerSecond, 1); len(sources) > 0 && limiter.Wait(ctx) == nil; {
+	for delay := time.Duration(0); len(sources) > 0 && channels.WaitForDelay(ctx, delay); delay = rand.N(maxFetchDelay) {
 		var queries sync.WaitGroup
 		for _, source := range sources {
 			queries.Go(func() { source.queryPage(ctx, trust.GetLatestVerifier().NetworkID) })
