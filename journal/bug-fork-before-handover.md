@@ -8,7 +8,7 @@
 
 Two simpler rules failed on paper. Counting only reports misses a branch with at most f honest members. Counting current signers of any two siblings is unsafe: up to f honest members may have sent commit votes for a header that was then skipped, and retired keys can complete that certificate.
 
-One case has no fix. If the culprits have all rotated or left, and at most f current members were on the other branch, a node sees exactly what f liars with leaked keys could show it.
+One case has no fix. If the culprits have all rotated or left, and at most f current members were on the other branch, a node sees exactly what f liars with leaked keys could show it (`evidence.KnownIssueForkOfRotatedCulpritsHaltsOneBranch`).
 
 **Test.** `evidence.ForkOfRetiredSetHaltsOnlyIfCurrentKeysExtendedBothBranches`, `evidence.ForkOfRetiredSetHaltsOnceOverAThirdReportIt`, `evidence.ForkOfRetiredSetHaltsOnceOverAThirdAreProvedUnderCurrentKeys`, `membership.ComparisonFindsFirstDifferingHandover`, `membership.ReportHeadAfterHandoverOfItsSet`.
 

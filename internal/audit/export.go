@@ -102,17 +102,19 @@ func PrepareExport(ctx context.Context, source Source, request document.ExportRe
 	return export, cmp.Or(history.CheckRange(export.reported.first, export.reported.last), export.checkFirstMemberSet())
 }
 
+// MaxSearchedBatchCount is the longest run of void batches that a bundle includes for the proofs of entries.
+const MaxSearchedBatchCount = 7200
+
 // includeEntryProofs extends the bundle, at most to checkpointBatch, by the certificates that prove the entries of the requested batches.
 // A proof ends at the first sealed batch whose descriptor has the state after the entry, which follows any number of void ones.
 func (export *Export) includeEntryProofs(checkpointBatch uint64) {
-	const maxSearchedBatchCount = 7200
 	parameters, reported := export.source.Parameters, &export.reported
 	firstBatch := export.manifest.LastBatch + entry.ComputeStateLag(parameters) + uint64(parameters.SealLag)
 	if !parameters.HasGateway() || firstBatch > checkpointBatch {
 		return
 	}
 	// Any error only ends the search, also that of a gap.
-	_ = export.source.History.ReadRange(firstBatch, min(checkpointBatch, firstBatch+maxSearchedBatchCount), func(encoded []byte) error {
+	_ = export.source.History.ReadRange(firstBatch, min(checkpointBatch, firstBatch+MaxSearchedBatchCount), func(encoded []byte) error {
 		certificate := new(protocol.LeaderCertificate)
 		if err := codec.Decode(encoded, certificate); err != nil || certificate.Header.SealDigest == nil {
 			return err

@@ -137,6 +137,23 @@ func TestTwinHandoverInGapNeedsHistoryProof(t *testing.T) {
 	require.NoError(t, importAfterTwinHandover(t, 1, false))
 }
 
+func TestHistoryProofMayIncludeLongRunOfVoidBatches(t *testing.T) {
+	t.Parallel()
+	const voidCount = 300
+	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
+	parameters.MaxBatchMiB, parameters.EpochLength = 1, epochLength
+	network := testnet.New(4, 1, parameters)
+	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	later := next.BuildChain(voidCount+2, func(header *protocol.Header) {
+		if header.Batch > epochLength+voidCount {
+			header.SealDigest = &protocol.Hash{1}
+		}
+	})
+	configuration := createDamagedDirectory(t, network, later[voidCount:])
+	require.NoError(t, os.RemoveAll(filepath.Join(configuration.Directory, "handovers.hashes")))
+	require.NoError(t, importFromSource(t, configuration, startSource(t, network, epoch, later).URL))
+}
+
 func TestLostHandoversAreRefetchedAcrossPages(t *testing.T) {
 	t.Parallel()
 	network := newNetwork()

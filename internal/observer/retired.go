@@ -22,7 +22,7 @@ const (
 	chunkGrowthFactor = 16
 	maxChunkSize      = 4096
 	// maxLinkCertificateCount exceeds the number of certificates in the bundle of one batch.
-	maxLinkCertificateCount = 256
+	maxLinkCertificateCount = 256 + audit.MaxSearchedBatchCount
 )
 
 var errNotLinked = errors.New("no hash links the certificate of a retired member set to the stored history")
