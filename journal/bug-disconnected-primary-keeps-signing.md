@@ -21,8 +21,8 @@ A node that was cut off now needs matches, so `recover` of a lost log makes that
   In the other the first signer's node was down for under 7 s, so peers now defer another nonce for 8 s after a remote signer's link closes.
 - A new horizon after every silence voided the open batch of a running leader. Matches show that no other machine has signed, so a node with local keys keeps its horizon (`sim.LeaderSealsOpenBatchAfterLossOfAllLinks`).
 - A further model forked the chain with `f` liars in three ways. Relayed rounds kept an isolated node's signer confirmed, so the node now reports its loss of contact (`guard.RelayedRoundsDoNotOutlastLostContact`).
-  A grant after 6 s of silence began another 8 s, so the signer now ends a horizon that it has passed on (`guard.LateGrantDoesNotProlongSilence`).
-  Each first reply postponed the dropping of old matches, and no longer does (`sim.MatchesOfSuccessiveContactsDoNotAddUp`). A match can still be revoked within those 8 s (`restart.KnownIssueRevokedMatchConfirmsLog`).
+  A grant after 6 s of silence began another 8 s, and a further timeout at the signer did not close that.
+  Each first reply postponed the dropping of old matches, and no longer does (`sim.MatchesOfSuccessiveContactsDoNotAddUp`). A match could still be revoked within those 8 s.
 - A fixed 8 s stopped all batches at a simulated round trip of 8 s. The limit is now at least three round trips, fewer than another machine needs before it signs.
 - At long periods, the budget for requests refused the queries. It now admits one every 2 s.
 
@@ -33,4 +33,4 @@ A node that was cut off now needs matches, so `recover` of a lost log makes that
 A failover to another machine with local keys takes about 9 s instead of 3 s if the first one has vanished without closing its links.
 A signer with a new nonce waits until 8 s after its member's previous node has closed its links.
 
-**What remains.** Both machines can sign while the disconnected one gets rounds and has `n - q` links, which idle links or liars can supply, or for 8 s if only the peers' ends of its links are reset.
+**What remained.** No timeout kept both machines from signing. [Reserved rounds](bug-two-machines-sign-in-one-round.md) do.

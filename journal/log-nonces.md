@@ -10,7 +10,7 @@ The floor's time and member set hash are gone, because every start now asks the 
 | Option | Result |
 | --- | --- |
 | `q` replies at every start | A pause stalled three of four members (measured earlier). |
-| Rounds reserved for one process by periodic grants | It would also exclude two running processes, but a reboot costs 15 s of votes instead of 1 s (computed, not built). |
+| Rounds reserved for one process by periodic grants | It would also exclude two running processes, but a reboot costs 15 s of votes instead of 1 s (computed). It was [built later](bug-two-machines-sign-in-one-round.md). |
 | Recorded nonces | No frame in a healthy round. A new link costs an announcement and its response, and a reboot two syncs at each peer. An abandoned move now stalls a bare quorum. |
 
 ## The model

@@ -137,6 +137,8 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		e.payload.HandleAuditResponse(sender, body)
 	case *wire.RecoveryReply:
 		e.recovery.HandleReply(sender, message.Progress, body)
+	case *wire.ReservationRenewal:
+		e.recovery.HandleRenewal(sender, message.Progress, body)
 	case *protocol.RoundReport:
 		e.recovery.HandleReport(sender, body)
 	case *wire.ClockNotice:
@@ -170,6 +172,7 @@ func (e *Engine) HandleSigned(now Instant, signed signer.Signed) {
 		vote := &wire.Vote{Statement: signed.Statement, Share: signed.Share}
 		e.member.Actions.Votes = append(e.member.Actions.Votes, e.member.BuildMessage(vote))
 		e.pacemaker.NoteSigned(&vote.Statement)
+		e.recovery.NoteLoggedVote(signed.Position)
 		e.voter.HandleLoggedVote(vote)
 	}
 }

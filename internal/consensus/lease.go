@@ -37,6 +37,12 @@ func (e *Engine) SetSignerState(now Instant, state restart.LogState) {
 	e.recovery.SetSignerState(state)
 }
 
+// SetSignerWindow follows the rounds in which the remote signer may sign during a lease.
+func (e *Engine) SetSignerWindow(now Instant, window restart.Window) {
+	e.setTime(now)
+	e.recovery.SetSignerWindow(window)
+}
+
 // GetLogState returns what this process, or its remote signer, has learned about the vote log.
 func (e *Engine) GetLogState() restart.LogState { return e.recovery.GetLogState() }
 

@@ -16,6 +16,8 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
+var unlimitedWindow = restart.Window{LastReserved: signer.Position{Round: unlimitedReservation.LastRound}}
+
 // A signer that has needed witnesses signs only skip votes in their round and the next, whatever horizon its node inherits.
 func TestNodeSkipsWitnessedRoundsWithoutTimeout(t *testing.T) {
 	for state, needsWitnesses := range map[restart.LogState]bool{restart.LogWitnessed: true, restart.LogConfirmed: false} {
@@ -38,6 +40,7 @@ func TestNodeSkipsWitnessedRoundsWithoutTimeout(t *testing.T) {
 		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}, Horizon: &signer.Position{Round: 1}})
 		m.runFor(0)
 		m.deliverReplies(true, 1, 2, 3)
+		m.engine.SetSignerWindow(m.now, unlimitedWindow)
 		m.engine.SetSignerState(m.now, state)
 		m.runFor(0)
 		var expected []protocol.Statement
@@ -69,7 +72,7 @@ func TestNodeCollectsReportsUntilSignerIsConfirmed(t *testing.T) {
 			_, isRequest := send.Message.Body.(*wire.ReportRequest)
 			return isRequest
 		}))
-		m.engine.HandleMessage(m.now, 3, &wire.Message{Body: &protocol.RoundReport{MemberSetHash: network.Verifier.MemberSetHash, Nonce: 1, Round: 1, IsFencing: true}})
+		m.engine.HandleMessage(m.now, 3, &wire.Message{Body: &protocol.RoundReport{MemberSetHash: network.Verifier.MemberSetHash, Nonce: 1, Round: 1, IsFencing: true, Reservation: unlimitedReservation}})
 		require.Equal(t, expected, len(m.engine.AdvanceState(m.now).RoundReports) == 1)
 	}
 }
@@ -83,7 +86,7 @@ func TestIsolatedHolderRenewsGrantAlthoughRoundsAdvance(t *testing.T) {
 		for id := range linkedCount {
 			m.engine.HandleLinkState(m.now, id+1, 1)
 		}
-		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}, Horizon: &signer.Position{Round: 1}, LogState: restart.LogConfirmed})
+		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}, Horizon: &signer.Position{Round: 1}, LogState: restart.LogConfirmed, Window: unlimitedWindow})
 		m.runFor(0)
 		m.deliverReplies(true, 1, 2, 3, 4, 5)
 		for round := range uint64(restart.SilenceLimit/time.Second) + 1 {

@@ -17,6 +17,9 @@ import (
 
 var parameters = protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}
 
+// unlimitedReservation accepts every ballot and reserves every round, so that the other rules decide.
+var unlimitedReservation = protocol.Reservation{Ballot: 1 << 60, LastRound: 1 << 60}
+
 // testMember runs the engine and signer of member 0. The test plays its peers.
 type testMember struct {
 	t            *testing.T
@@ -126,7 +129,7 @@ func (m *testMember) deliverReplies(isPastHorizon bool, senders ...protocol.Memb
 	for _, id := range senders {
 		m.engine.HandleMessage(m.now, id, &wire.Message{
 			Progress: wire.Progress{SetNumber: status.SetNumber, Round: status.Round},
-			Body:     &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: isPastHorizon, IsFencing: true},
+			Body:     &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: isPastHorizon, IsFencing: true, Reservation: unlimitedReservation},
 		})
 	}
 	m.runFor(0)

@@ -7,6 +7,7 @@ import (
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/consensus/voter"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 )
 
 // State summarizes whether a member takes part in rounds.
@@ -105,11 +106,11 @@ func (e *Engine) GetStatus() Status {
 		status.State, status.Reason = StateRecovering, ReasonNotMember
 	case e.voter.Clock.HasStepped():
 		status.State, status.Reason = StateRecovering, ReasonClockStep
-	case e.recovery.IsAwaitingQuorum():
+	case e.recovery.IsAwaitingQuorum(), e.recovery.IsReservationOverdue():
 		status.State, status.Reason = StateStalled, ReasonNoQuorum
 	case e.recovery.IsLogLost():
 		status.State, status.Reason = StateRecovering, ReasonVoteLogLost
-	case e.recovery.IsAwaitingWitnesses(), e.recovery.MustAbstain():
+	case e.recovery.IsAwaitingWitnesses(), e.recovery.MustAbstain() && e.recovery.GetLogState() != restart.LogConfirmed:
 		status.State, status.Reason = StateRecovering, ReasonVoteLogUnconfirmed
 	case !e.recovery.IsPast:
 		status.State, status.Reason = StateRecovering, ReasonAwaitingHorizon

@@ -10,7 +10,7 @@ import (
 // admitFrame implements transport.Config.AdmitFrame. A remote signer needs no filter for replies, because it counts only signed ones.
 func (n *node) admitFrame(from transport.PeerID, identityKey [32]byte, frame []byte) bool {
 	isDigest := wire.HasBodyType[*wire.HandoverDigest](frame)
-	if !isDigest && (n.signer == nil || !wire.IsRecoveryReply(frame)) {
+	if !isDigest && (n.signer == nil || !wire.IsRecoveryReply(frame) && !wire.HasBodyType[*wire.ReservationRenewal](frame)) {
 		return true
 	}
 	latest := n.getVerifier()

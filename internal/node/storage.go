@@ -63,10 +63,11 @@ func (n *node) openSigner() error {
 		return err
 	}
 	options := signer.Options{OwnerKey: n.identity.OwnerKey, FindKeys: n.identity.FindSetKeys, MinSetNumber: n.minSetNumber}
-	if options.NonceFile, err = signer.OpenNonceFile(n.config.VoteLogFile); err != nil {
+	closeRecordFiles, err := options.OpenRecordFiles(n.config.VoteLogFile)
+	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, options.NonceFile.Close, options.AttachMarkerFile(n.config.VoteLogFile, n.logger))
+	n.closers = append(n.closers, closeRecordFiles, options.AttachMarkerFile(n.config.VoteLogFile, n.logger))
 	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.GetOnlineKeys(), copies, options); err != nil {
 		return signer.DescribeLogError(err, n.config.GetVoteLogPaths())
 	}

@@ -6,13 +6,14 @@ import "laketon.example/laketon/internal/protocol/codec"
 type RoundReport struct {
 	MemberSetHash Hash
 	Member        MemberID
-	// Requester is the member whose remote signer drew Nonce.
+	// Requester is the member whose remote signer drew Nonce. A report with Nonce 0 answers no request, and only renews Reservation.
 	Requester MemberID
 	Nonce     uint64
 	Round     uint64
 	// LogNonce identifies that signer's vote log. Record is Member's durable record of Requester after a fencing request or a query with it.
 	LogNonce, Record uint64
 	IsFencing        bool
+	Reservation      Reservation
 	Signature        Signature
 }
 
@@ -26,6 +27,7 @@ func (report *RoundReport) Transcode(c *codec.Codec) {
 	c.Uint64(&report.LogNonce)
 	c.Uint64(&report.Record)
 	c.Bool(&report.IsFencing)
+	report.Reservation.Transcode(c)
 	report.Signature.Transcode(c)
 }
 

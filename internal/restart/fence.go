@@ -10,6 +10,8 @@
 // A process with another log signs only after q replies to fencing requests, each of which has ended such a record. Among the n-1 other members, those q and any
 // q-1 that report a match have 2q-n in common, which is more than f. So q-1 matches confirm a log that matches its marker.
 // After a change of members, the same must hold in every member set since the log was last confirmed.
+//
+// The member's other machine may still run. Reservations, which reservations.go explains, keep the two from signing in the same round.
 package restart
 
 import (
@@ -37,6 +39,8 @@ type VoteLog interface {
 	GetMinSetNumber() uint32
 	GetConfirmedSet() protocol.Hash
 	SetConfirmedSet(memberSetHash protocol.Hash)
+	GetBallot() uint64
+	SetBallot(ballot uint64, horizon signer.Position)
 }
 
 // LogState is what a process has learned about its vote log since its start or pause.
@@ -57,6 +61,7 @@ type Reply struct {
 	IsPastHorizon bool
 	// IsMatch is set if the vote log accepts that member's record, and IsWitness if the request was a fencing one.
 	IsMatch, IsWitness bool
+	protocol.Reservation
 }
 
 type storedReply struct {
@@ -77,6 +82,9 @@ type Fence struct {
 	thresholds []matchThreshold
 	hasMatches bool
 	horizon    *signer.Position
+	// rivalHorizon extends horizon. It is zero, or the position after the last one that a witness has reserved for another log.
+	rivalHorizon signer.Position
+	reservations reservations
 	// confirmingFloor is the latest result of TakeConfirmingFloor, or zero.
 	confirmingFloor signer.Position
 	isConfirmed     bool
@@ -95,7 +103,12 @@ type replyCounts struct {
 
 // NewFence returns a fence of member self without replies. The caller reports each later change of state's member set through FollowHandover.
 func NewFence(state *safety.State, log VoteLog, self protocol.MemberID) *Fence {
-	return &Fence{state: state, log: log, self: self, setNumber: state.Verifier.MemberSet.Number, replies: make(map[protocol.MemberID]storedReply)}
+	f := &Fence{state: state, log: log, self: self, setNumber: state.Verifier.MemberSet.Number, replies: make(map[protocol.MemberID]storedReply)}
+	f.reservations = reservations{latest: make(map[protocol.MemberID]protocol.Reservation), ballot: signer.NoBallot, quorumSize: state.Verifier.QuorumSize}
+	if log.MatchesMarker() {
+		f.reservations.ballot = log.GetBallot()
+	}
+	return f
 }
 
 // GetSetNumber returns the member set whose replies count.
@@ -105,10 +118,12 @@ func (f *Fence) GetSetNumber() uint32 { return f.setNumber }
 func (f *Fence) AddReply(member protocol.MemberID, reply Reply) {
 	stored, hasReplied := f.replies[member]
 	// Another machine may have signed between a query and the fencing request, so a witness's earlier rounds do not count.
-	if !hasReplied || reply.IsWitness && !stored.IsWitness {
-		stored = storedReply{Reply{IsMatch: stored.IsMatch, IsWitness: reply.IsWitness}, reply.Round}
+	if !hasReplied || reply.IsWitness && (!stored.IsWitness || reply.Ballot > stored.Ballot) {
+		stored = storedReply{Reply{IsMatch: stored.IsMatch, IsWitness: reply.IsWitness, Reservation: reply.Reservation}, reply.Round}
 	}
-	if reply.IsMatch && !stored.IsMatch {
+	f.AddReservation(member, reply.Reservation)
+	// A process that had not yet noticed a rival can have restored its record.
+	if reply.IsMatch && !stored.IsMatch && !isSuperseded(f.log.GetBallot(), reply.RivalBallot) {
 		stored.IsMatch = true
 		f.addMatch(member)
 	}
@@ -188,11 +203,20 @@ func (f *Fence) TakeHorizon() signer.Position {
 	horizon := f.state.GetPosition()
 	horizon.Round++
 	f.AdoptHorizon(horizon)
+	// A recreated log can have recorded a floor above its rivals' rounds, and have been restarted before that.
+	if floor := f.log.GetFloor(); floor.SetNumber == f.setNumber && floor.Round <= ComputeLastReservedRound(f.state.Trust, f.setNumber, horizon) && horizon.IsBefore(floor) {
+		f.AdoptHorizon(floor)
+	}
 	return horizon
 }
 
-// GetHorizon returns the horizon, or nil.
-func (f *Fence) GetHorizon() *signer.Position { return f.horizon }
+// GetHorizon returns the horizon, which includes the rounds of the log's rivals, or nil.
+func (f *Fence) GetHorizon() *signer.Position {
+	if f.horizon != nil && f.horizon.IsBefore(f.rivalHorizon) {
+		return new(f.rivalHorizon)
+	}
+	return f.horizon
+}
 
 // AdoptHorizon sets a horizon that the member's remote signer already has, or that this process had before it lost contact.
 func (f *Fence) AdoptHorizon(horizon signer.Position) { f.horizon = &horizon }
@@ -202,7 +226,7 @@ func (f *Fence) HasHorizon() bool { return f.horizon != nil }
 
 // IsAboveHorizon reports whether no earlier process can have signed at position.
 func (f *Fence) IsAboveHorizon(position signer.Position) bool {
-	return f.horizon != nil && f.horizon.IsBefore(position)
+	return f.horizon != nil && f.horizon.IsBefore(position) && f.rivalHorizon.IsBefore(position)
 }
 
 // PermitsStatement reports whether a new statement at position cannot contradict one that an unconfirmed log lacks.
@@ -212,8 +236,9 @@ func (f *Fence) PermitsStatement(statementType protocol.StatementType, position 
 		// A commit vote in the horizon's round needs a quorum in that round, and one of its members is a witness.
 		position.Round++
 	case protocol.TypeAbstain:
-		// The log may have lost a commit vote in the witnesses' own round, which a stalled cluster must still end.
+		// The log may have lost a commit vote in the witnesses' own round, which a stalled cluster must still end, as it must the rivals' rounds.
 		position.Round += 2
+		return f.horizon != nil && f.horizon.IsBefore(position)
 	}
 	return f.IsAboveHorizon(position)
 }
@@ -232,7 +257,11 @@ func (f *Fence) PermitsLastAbstention(abstentionCount int) bool {
 
 // UpdateConfirmation confirms the log once the matches, a durable confirming floor or the operator's accepted risk allow it.
 func (f *Fence) UpdateConfirmation() {
-	f.isConfirmed = f.isConfirmed || f.canConfirmLog()
+	if !f.isConfirmed && f.canConfirmLog() {
+		if f.isConfirmed = true; f.HasMatches() {
+			f.restoreBallot()
+		}
+	}
 	if f.isConfirmed && f.setNumber == f.state.Verifier.MemberSet.Number {
 		f.log.SetConfirmedSet(f.state.Verifier.MemberSetHash)
 	}
@@ -271,7 +300,7 @@ func (f *Fence) TakeConfirmingFloor() (floor signer.Position, isDue bool) {
 	if oldest == nil || !f.IsAboveHorizon(oldest.GetPosition()) {
 		return floor, false
 	}
-	floor = *f.horizon
+	floor = *f.GetHorizon()
 	if setNumber := oldest.GetPosition().SetNumber; setNumber > floor.SetNumber {
 		floor = signer.Position{SetNumber: setNumber}
 	}
@@ -279,5 +308,6 @@ func (f *Fence) TakeConfirmingFloor() (floor signer.Position, isDue bool) {
 		return floor, false
 	}
 	f.confirmingFloor = floor
+	f.log.SetBallot(f.reservations.ballot, floor)
 	return floor, true
 }

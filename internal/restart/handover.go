@@ -19,15 +19,20 @@ func (f *Fence) FollowHandover(handover *protocol.Header, startUnixMillis int64)
 	marginMillis := 2 * int64(f.state.Trust.GetVerifier(f.setNumber).MemberSet.Parameters.MaxTimeErrorMillis)
 	// Below the minimum set number, retired keys can have signed the handover again with a later time.
 	isDateTrusted := f.setNumber >= f.log.GetMinSetNumber()
-	if f.isConfirmed && isDateTrusted && handover.TimeUnixMillis > startUnixMillis-marginMillis {
+	// Without a reservation for the handover's round, another machine may have had witnesses of that set, and have signed there.
+	lastRound, isCarried := f.carryReservation()
+	if f.isConfirmed && isCarried && isDateTrusted && handover.TimeUnixMillis > startUnixMillis-marginMillis {
 		// The set was in office until about the start, so its matches have excluded its witnesses. Only those of the next set remain.
 		f.log.SetConfirmedSet(handover.NextMemberSetHash)
 	}
 	next := NewFence(f.state, f.log, f.self)
-	if wasInOffice := isDateTrusted && handover.TimeUnixMillis > startUnixMillis+marginMillis; wasInOffice {
+	if wasInOffice := isDateTrusted && handover.TimeUnixMillis > startUnixMillis+marginMillis; wasInOffice && isCarried {
 		next.isConfirmed = f.isConfirmed && !CoversHandover(f.state, f.log.GetFloor())
 		if f.IsAboveHorizon(signer.Position{SetNumber: f.setNumber, Round: handover.Round}) {
-			next.horizon, next.confirmingFloor = f.horizon, f.confirmingFloor
+			next.horizon, next.confirmingFloor = f.GetHorizon(), f.confirmingFloor
+		}
+		if next.isConfirmed || next.HasHorizon() {
+			next.reservations.ballot, next.reservations.lastRound = f.reservations.ballot, lastRound
 		}
 	}
 	*f = *next

@@ -33,6 +33,8 @@ type Presentation struct {
 	Member   protocol.MemberID
 	LogNonce uint64
 	Kind     PresentationKind
+	// Ballot is that of a fencing request, or 0.
+	Ballot uint64
 }
 
 // Transcode implements [codec.Value].
@@ -40,19 +42,41 @@ func (presentation *Presentation) Transcode(c *codec.Codec) {
 	presentation.Member.Transcode(c)
 	c.Uint64(&presentation.LogNonce)
 	c.Uint8((*uint8)(&presentation.Kind))
+	c.Uint64(&presentation.Ballot)
 }
 
 // Outcome is the effect of a presentation.
 type Outcome struct {
-	// Record is the value after it.
+	// Record and Ballots are the values after it.
 	Record    uint64
+	Ballots   signer.LogMaximum
 	IsChanged bool
+	// IsRejected is set if a fencing request has counted as a query, because another log has a ballot that is at least as high.
+	IsRejected bool
 }
 
 // Transcode implements [codec.Value].
 func (outcome *Outcome) Transcode(c *codec.Codec) {
 	c.Uint64(&outcome.Record)
+	outcome.Ballots.Transcode(c)
 	c.Bool(&outcome.IsChanged)
+	c.Bool(&outcome.IsRejected)
+}
+
+// ComputeOutcome returns the effect of the presentation on the record and the ballots of its member.
+func (presentation Presentation) ComputeOutcome(record uint64, ballots signer.LogMaximum) Outcome {
+	_, rivalBallot := ballots.GetValues(presentation.LogNonce)
+	hasBallot := presentation.Kind == KindRequest && presentation.Ballot != 0 && presentation.LogNonce >= signer.MinLogNonce
+	isRejected := hasBallot && presentation.Ballot <= rivalBallot
+	if isRejected {
+		presentation.Kind = KindQuery
+	}
+	outcome := presentation.UpdateRecord(record)
+	if outcome.Ballots, outcome.IsRejected = ballots, isRejected; hasBallot && !isRejected {
+		outcome.Ballots = ballots.AddValue(presentation.LogNonce, presentation.Ballot)
+		outcome.IsChanged = outcome.IsChanged || outcome.Ballots != ballots
+	}
+	return outcome
 }
 
 // UpdateRecord returns the effect of the presentation on record.
@@ -77,13 +101,19 @@ func isSameLog(logNonce, later uint64) bool { return later == logNonce || later 
 type RecordStore interface {
 	GetRecord(member protocol.MemberID) uint64
 	SetRecord(member protocol.MemberID, record uint64)
+	GetBallots(member protocol.MemberID) signer.LogMaximum
+	SetBallots(member protocol.MemberID, ballots signer.LogMaximum)
 	Sync() error
 }
 
 // RecordPresentations applies presentations to store in order, and returns their outcomes once the records are durable.
 func RecordPresentations(store RecordStore, presentations []Presentation) (outcomes []Outcome, err error) {
 	for _, presentation := range presentations {
-		outcome := presentation.UpdateRecord(store.GetRecord(presentation.Member))
+		ballots := store.GetBallots(presentation.Member)
+		outcome := presentation.ComputeOutcome(store.GetRecord(presentation.Member), ballots)
+		if outcome.Ballots != ballots {
+			store.SetBallots(presentation.Member, outcome.Ballots)
+		}
 		// A witness also stores a record that was unknown because it was missing, so that signer.AcceptRisk leaves it.
 		if outcome.IsChanged || presentation.Kind == KindRequest {
 			store.SetRecord(presentation.Member, outcome.Record)

@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -41,7 +42,7 @@ type Claim struct {
 	isDeferred bool
 }
 
-// Response is the result of a claim.
+// Response is the result of a claim. A rejected fencing request has KindQuery.
 type Response struct {
 	Claim
 	Status wire.NonceStatus
@@ -60,7 +61,8 @@ type Batch struct {
 
 // registration is what a registrar knows about one member's processes.
 type registration struct {
-	links wire.LinkSet
+	member protocol.MemberID
+	links  wire.LinkSet
 	// ownerID identifies the link of the process that may be signing, or is 0. ownerNonce is the latest that it has presented.
 	ownerID, ownerNonce uint64
 	// hasRemoteSigner is from the latest claim with ownerNonce.
@@ -78,17 +80,28 @@ type registration struct {
 	refusedAt time.Duration
 	// changePacer is charged changeInterval for each change of the record.
 	changePacer admission.Pacer
+	// ballots is from the latest outcome. hasBallots is set if there has been one since ReloadRecords.
+	ballots    signer.LogMaximum
+	hasBallots bool
+	// reservedRounds holds the last rounds that this process has reserved, and renewedRound that of the owner's latest renewal.
+	reservedRounds signer.LogMaximum
+	renewedRound   uint64
+	// renewalClaim is the argument of RequestRenewal, or nil.
+	renewalClaim *Claim
 }
 
 // Registrar decides which requests and announcements of other members reach the records, and when. It is not safe for concurrent use.
 type Registrar struct {
 	random  *rand.Rand
 	members map[protocol.MemberID]*registration
-	// waiting lists the members with a queue.
-	waiting []*registration
+	// ordered lists members in a deterministic order, and waiting those with a queue.
+	ordered, waiting []*registration
 	// pending is the batch whose outcomes are awaited, or nil.
 	pending     *Batch
 	nextBatchAt time.Duration
+	// earlierLastRound is the argument of SetEarlierReservations, and renewedRound that of the latest TakeRenewals.
+	earlierLastRound, renewedRound uint64
+	hasDueRenewals                 bool
 }
 
 // NewRegistrar returns a registrar that draws its tokens from random.
@@ -98,7 +111,8 @@ func NewRegistrar(random *rand.Rand) *Registrar {
 
 func (r *Registrar) getRegistration(member protocol.MemberID) *registration {
 	if r.members[member] == nil {
-		r.members[member] = new(registration)
+		r.members[member] = &registration{member: member}
+		r.ordered = append(r.ordered, r.members[member])
 	}
 	return r.members[member]
 }
@@ -193,9 +207,9 @@ func (r *Registrar) ReloadRecords() {
 	r.pending = nil
 	for _, member := range slices.Sorted(maps.Keys(r.members)) {
 		entry := r.members[member]
-		entry.token = 0
+		entry.token, entry.hasBallots, entry.renewalClaim = 0, false, nil
 		if entry.ownerID != 0 {
-			r.AddClaim(Claim{Presentation: Presentation{member, entry.ownerNonce, KindAnnouncement}, Claimant: wire.Claimant{InstanceID: entry.ownerID, HasRemoteSigner: entry.hasRemoteSigner}})
+			r.AddClaim(Claim{Presentation: Presentation{Member: member, LogNonce: entry.ownerNonce, Kind: KindAnnouncement}, Claimant: wire.Claimant{InstanceID: entry.ownerID, HasRemoteSigner: entry.hasRemoteSigner}})
 		}
 	}
 }
@@ -265,6 +279,9 @@ func (r *Registrar) FinishBatch(now time.Duration, batch *Batch) (responses []Re
 		if outcome.IsChanged {
 			entry.changePacer.ChargeCost(now, changeInterval)
 			r.nextBatchAt = now + syncInterval
+		}
+		if entry.ballots, entry.hasBallots = outcome.Ballots, true; outcome.IsRejected {
+			claim.Kind = KindQuery
 		}
 		entry.updateOwner(&claim, outcome.Record)
 		status := wire.NonceStatus{LogNonce: claim.LogNonce, Record: outcome.Record}

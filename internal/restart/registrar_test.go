@@ -2,13 +2,13 @@ package restart
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
@@ -19,6 +19,7 @@ type testPeer struct {
 	*Registrar
 	now                    time.Duration
 	records                [8]uint64
+	ballots                [8]signer.LogMaximum
 	isDirty                bool
 	syncCount, changeCount int
 	syncErr                error
@@ -39,6 +40,14 @@ func (peer *testPeer) SetRecord(member protocol.MemberID, record uint64) {
 		peer.records[member], peer.isDirty = record, true
 		peer.changeCount++
 	}
+}
+
+func (peer *testPeer) GetBallots(member protocol.MemberID) signer.LogMaximum {
+	return peer.ballots[member]
+}
+
+func (peer *testPeer) SetBallots(member protocol.MemberID, ballots signer.LogMaximum) {
+	peer.ballots[member], peer.isDirty = ballots, true
 }
 
 func (peer *testPeer) Sync() error {
@@ -236,15 +245,34 @@ func TestRemoteSignerBlocksAnotherNonceAfterItsNodeHasEnded(t *testing.T) {
 }
 
 // A peer matches the first machine, and then loses its link by a reset. It is the second machine's witness before a liar supplies the last match.
-func TestKnownIssueRevokedMatchConfirmsLog(t *testing.T) {
-	peer, fence, first := newTestPeer(), newGenesisFence(4, &fakeLog{hasMarker: true}), signer.LogNonces{Current: firstLogNonce}
+func TestRevokedMatchReservesNoRoundOfSecondMachine(t *testing.T) {
+	const firstLogNonce, secondLogNonce = 1 << 32, 2 << 32
+	peer, first, second := newTestPeer(), newGenesisFence(4, &fakeLog{hasMarker: true}), newGenesisFence(4, new(fakeLog))
+	lastRound, lie := ComputeLastReservedRound(first.state.Trust, 0, first.state.GetPosition()), protocol.Reservation{Ballot: 1, LastRound: math.MaxUint64}
 	peer.setLinks(1)
-	fence.AddReply(1, Reply{Round: 1, IsMatch: first.AcceptsRecord(peer.presentClaim(buildClaim(KindQuery, 1, firstLogNonce)).Record)})
+	isMatch := signer.LogNonces{Current: firstLogNonce}.AcceptsRecord(peer.presentClaim(buildClaim(KindQuery, 1, firstLogNonce)).Record)
+	first.AddReply(1, Reply{Round: 1, IsMatch: isMatch, Reservation: peer.ReserveRounds(0, firstLogNonce, lastRound)})
+
 	peer.setLinks(2)
-	isWitness := !peer.isRefused(KindRequest, 2, secondLogNonce)
-	fence.AddReply(2, Reply{Round: 1, IsMatch: true})
-	fence.UpdateConfirmation()
-	knownissue.RequireReproduced(t, isWitness && !first.AcceptsRecord(peer.records[0]) && fence.GetLogState() == LogConfirmed)
+	request := buildClaim(KindRequest, 2, secondLogNonce)
+	request.Ballot = 1
+	require.False(t, peer.presentClaim(request).IsRefused)
+	second.AddReply(1, Reply{Round: 1, IsWitness: true, Reservation: peer.ReserveRounds(0, secondLogNonce, lastRound)})
+	second.AddReply(2, Reply{Round: 1, IsWitness: true, Reservation: lie})
+	second.AddReply(3, Reply{Round: 1, IsWitness: true, Reservation: lie})
+	require.True(t, second.HasWitnesses())
+	second.TakeWitnessedHorizon()
+
+	first.AddReply(2, Reply{Round: 1, IsMatch: true, Reservation: lie})
+	first.UpdateConfirmation()
+	require.Equal(t, LogConfirmed, first.GetLogState())
+	require.Equal(t, lastRound, first.GetWindow().LastReserved.Round)
+	first.AddReservation(1, peer.ReserveRounds(0, firstLogNonce, lastRound+10))
+	for round := uint64(2); round < lastRound+10; round++ {
+		position := signer.Position{Round: round}
+		require.Equal(t, round <= lastRound, first.HasReservationFor(protocol.TypeSkip, position), "round=%d", round)
+		require.Equal(t, round > lastRound, second.PermitsStatement(protocol.TypeSkip, position), "round=%d", round)
+	}
 }
 
 func TestFailedSyncYieldsNoResponse(t *testing.T) {
@@ -263,7 +291,7 @@ func TestFloodCausesBoundedSyncs(t *testing.T) {
 		for step := range uint64(1000 * secondCount) {
 			// The members start at different times, so that their changes need different syncs.
 			for member := range protocol.MemberID(min(memberCount, 1+int(step/60))) {
-				peer.AddClaim(Claim{Presentation: Presentation{member, signer.MinLogNonce + step, KindAnnouncement}, Token: peer.getRegistration(member).token})
+				peer.AddClaim(Claim{Presentation: Presentation{Member: member, LogNonce: signer.MinLogNonce + step, Kind: KindAnnouncement}, Token: peer.getRegistration(member).token})
 				require.LessOrEqual(t, len(peer.members[member].queue), maxQueuedClaimCount)
 			}
 			peer.advanceClock(time.Millisecond)

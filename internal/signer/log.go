@@ -46,8 +46,8 @@ type Options struct {
 	reportRevokedRisk func()
 	// FreshLogNonce, at least MinLogNonce, becomes the log nonce unless a marker that matches the log has one. The default is random.
 	FreshLogNonce uint64
-	// NonceFile holds the [NonceRecords]. If it is nil, as for a log that is only inspected, there are none, and the log keeps its version.
-	NonceFile File
+	// NonceFile and BallotFile hold the [NonceRecords]. If both are nil, as for a log that is only inspected, there are none, and the log keeps its version.
+	NonceFile, BallotFile File
 	// MinSetNumber is a member set that is known to have taken office, although the trust store may lack it.
 	MinSetNumber uint32
 	// BlockCount is the size of a copy in 4 KiB blocks, or 0 for

@@ -30,6 +30,7 @@ type markerContent struct {
 	// confirmedSet is the hash of the latest member set in which the log was confirmed, or zero.
 	confirmedSet     protocol.Hash
 	supersededNonces nonceList
+	ballot           uint64
 }
 
 // Transcode implements [codec.Value].
@@ -42,6 +43,7 @@ func (content *markerContent) Transcode(c *codec.Codec) {
 	c.Uint64(&content.logNonce)
 	content.confirmedSet.Transcode(c)
 	content.supersededNonces.Transcode(c)
+	c.Uint64(&content.ballot)
 }
 
 func newMemoryMarker() MemoryFile { return codec.Encode(new(markerContent)) }
@@ -96,8 +98,8 @@ func (s *Signer) loadMarker() error {
 		content = markerContent{}
 	}
 	s.matchesMarker = s.marker == nil && s.IsRiskAccepted() || !s.history.isLost && s.log.matchesDigest(content.digest)
-	if !s.matchesMarker {
-		s.markerPosition = content.position
+	if s.ballot = content.ballot; !s.matchesMarker {
+		s.markerPosition, s.ballot = content.position, NoBallot
 		if err := s.revokeRisk(); err != nil {
 			return err
 		}
@@ -111,7 +113,7 @@ func (s *Signer) loadMarker() error {
 			s.log.nonceRecords.fillMissingRecords()
 		}
 	}
-	if s.matchesMarker && s.log.nonceRecords != nil && s.log.state.nonces[0] != s.nonces.Current {
+	if s.nextBallot = s.ballot; s.matchesMarker && s.log.nonceRecords != nil && s.log.state.nonces[0] != s.nonces.Current {
 		// That write lists the nonce before the first signature.
 		s.pendingHorizon = new(Position)
 	}
@@ -139,17 +141,17 @@ func (s *Signer) revokeRisk() error {
 // the marker alone while it signs only below markerPosition, so the newer log is confirmed if it is put back.
 func (s *Signer) updateMarker() error {
 	last, content := s.log.getLastRecord(), markerContent{position: selectLater(s.history.floor, s.history.highestVote), networkID: s.networkID}
-	if s.marker == nil || selectLater(content.position, last.Position).IsBefore(s.markerPosition) {
+	s.confirmedSetMutex.Lock()
+	defer s.confirmedSetMutex.Unlock()
+	if s.adoptBallot(s.history.floor); s.marker == nil || selectLater(content.position, last.Position).IsBefore(s.markerPosition) {
 		return nil
 	}
 	if s.markerPosition = (Position{}); s.matchesMarker {
 		content.digest, content.logNonce = computeLogDigest(s.history.floor, last), s.nonces.Current
 		content.supersededNonces = s.nonces.superseded
 	}
-	s.confirmedSetMutex.Lock()
-	defer s.confirmedSetMutex.Unlock()
 	if s.markerContent = content; s.matchesMarker {
-		s.markerContent.confirmedSet = s.confirmedSet
+		s.markerContent.confirmedSet, s.markerContent.ballot = s.confirmedSet, s.ballot
 	}
 	if err := writeMarker(s.marker, s.markerContent); err != nil {
 		return s.stopSigning(err)

@@ -15,9 +15,10 @@ import (
 
 // machine holds a member's two copies of the log, then its nonce records, and its marker.
 type machine struct {
-	files    [3]*signertest.File
-	marker   signertest.Marker
-	identity logIdentity
+	files      [3]*signertest.File
+	marker     signertest.Marker
+	identity   logIdentity
+	ballotFile signertest.File
 }
 
 // loadReleasedMachine returns what a node of commit 24168be has left after a reboot, some votes and a stop.
@@ -50,7 +51,7 @@ func (m *machine) openSigner(options Options) (*Signer, error) {
 }
 
 func (m *machine) getStartOptions() Options {
-	return Options{Marker: &m.marker, NonceFile: m.files[2], IsSequential: true}
+	return Options{Marker: &m.marker, NonceFile: m.files[2], BallotFile: &m.ballotFile, IsSequential: true}
 }
 
 func (m *machine) startSigner(t *testing.T) *Signer {
@@ -150,9 +151,11 @@ func TestLostRecordIsUnknown(t *testing.T) {
 		damage   func(m *machine)
 		expected uint64
 	}{
-		"deleted file":             {func(m *machine) { m.files[2] = new(signertest.File) }, RecordUnknown},
-		"flipped bits":             {func(m *machine) { _, _ = m.files[2].WriteAt([]byte{byte(RecordEmpty)}, nonceSlotSize+7) }, RecordUnknown},
-		"shifted slots":            {func(m *machine) { m.files[2] = signertest.NewFile(m.files[2].GetContent()[nonceSlotSize:]) }, RecordUnknown},
+		"deleted file": {func(m *machine) { m.files[2] = new(signertest.File) }, RecordUnknown},
+		"flipped bits": {func(m *machine) { _, _ = m.files[2].WriteAt([]byte{byte(RecordEmpty)}, recordSize+slotTrailerSize+7) }, RecordUnknown},
+		"shifted slots": {func(m *machine) {
+			m.files[2] = signertest.NewFile(m.files[2].GetContent()[recordSize+slotTrailerSize:])
+		}, RecordUnknown},
 		"old key directory":        {func(m *machine) { copy(m.files[1:], loadReleasedMachine(t).files[1:]) }, RecordUnknown},
 		"old data directory alone": {func(m *machine) { m.files = [3]*signertest.File{loadReleasedMachine(t).files[0], {}, {}} }, RecordUnknown},
 		"old logs":                 {func(m *machine) { copy(m.files[:2], loadReleasedMachine(t).files[:2]) }, logNonce},
@@ -168,17 +171,19 @@ func TestLostRecordIsUnknown(t *testing.T) {
 
 func FuzzNonceRecords(f *testing.F) {
 	f.Add([]byte{}, uint16(1))
-	f.Add(make([]byte, 100), uint16(3*nonceFileSize/nonceSlotSize))
+	f.Add(make([]byte, 100), uint16(3*protocol.MaxMemberCount))
 	f.Fuzz(func(t *testing.T, content []byte, id uint16) {
-		file, member := signertest.NewFile(content), protocol.MemberID(id)
-		records, err := readNonceRecords(file, logIdentity{})
+		file, ballotFile, member, ballots := signertest.NewFile(content), signertest.NewFile(content), protocol.MemberID(id), LogMaximum{7, 2, 1}
+		records, err := readNonceRecords(file, ballotFile, logIdentity{})
 		require.NoError(t, err)
 		records.SetRecord(member, 7)
+		records.SetBallots(member, ballots)
 		require.NoError(t, records.Sync())
 		for identity, expected := range map[logIdentity]uint64{{}: 7, {networkID: testNetworkID}: RecordUnknown} {
-			reopened, err := readNonceRecords(file, identity)
+			reopened, err := readNonceRecords(file, ballotFile, identity)
 			require.NoError(t, err)
 			require.Equal(t, expected, reopened.GetRecord(member))
+			require.Equal(t, expected != RecordUnknown, reopened.GetBallots(member) == ballots)
 		}
 	})
 }

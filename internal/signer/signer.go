@@ -82,6 +82,9 @@ type Signer struct {
 	// confirmedSetMutex guards the fields of this group, and is held during a write of the marker.
 	confirmedSetMutex sync.Mutex
 	confirmedSet      protocol.Hash
+	// nextBallot replaces ballot once the floor has reached nextBallotFloor.
+	ballot, nextBallot uint64
+	nextBallotFloor    Position
 	// markerContent is the latest that this process has written.
 	markerContent markerContent
 

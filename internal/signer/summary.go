@@ -18,15 +18,16 @@ type Summary struct {
 	// hasMarker is the signer's MatchesMarker.
 	hasMarker    bool
 	confirmedSet protocol.Hash
+	ballot       uint64
 }
 
 // BuildSummary returns the summary of the log.
 func (s *Signer) BuildSummary() Summary {
-	isRiskAccepted := s.IsRiskAccepted()
+	isRiskAccepted, ballot := s.IsRiskAccepted(), s.GetBallot()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	summary := Summary{history: s.buildReportedHistory(), isRiskAccepted: isRiskAccepted, nonces: s.nonces, hasMarker: s.matchesMarker, confirmedSet: s.GetConfirmedSet()}
-	summary.history.entries = slices.Clone(s.history.entries)
+	summary.history.entries, summary.ballot = slices.Clone(s.history.entries), ballot
 	return summary
 }
 
@@ -48,6 +49,7 @@ func (summary *Summary) Transcode(c *codec.Codec) {
 	summary.nonces.Transcode(c)
 	c.Bool(&summary.hasMarker)
 	summary.confirmedSet.Transcode(c)
+	c.Uint64(&summary.ballot)
 	c.Bool(&summary.isRiskAccepted)
 	c.Bool(&h.isLost)
 	h.floor.TranscodeFields(c)
@@ -110,6 +112,12 @@ func (summary *Summary) GetConfirmedSet() protocol.Hash { return summary.confirm
 
 // SetConfirmedSet does nothing, because only the remote signer confirms its log.
 func (*Summary) SetConfirmedSet(protocol.Hash) {}
+
+// GetBallot is as [Signer.GetBallot].
+func (summary *Summary) GetBallot() uint64 { return summary.ballot }
+
+// SetBallot does nothing, because only the remote signer counts witnesses.
+func (*Summary) SetBallot(uint64, Position) {}
 
 // GetMinSetNumber returns 0, because a remote signer applies that limit itself.
 func (*Summary) GetMinSetNumber() uint32 { return 0 }

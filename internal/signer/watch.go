@@ -35,10 +35,10 @@ func (s *Signer) WatchFiles(monitor *statefile.Monitor, paths [2]string, openCop
 			return replaceFile(&s.log.copies[index], path, s.log.buildImage(), openCopy)
 		})
 	}
-	records, noncePath := s.log.nonceRecords, getNoncePath(paths[1])
-	records.watched = watchFile(noncePath, &records.writeMutex, func() (io.Closer, error) {
-		return replaceFile(&records.file, noncePath, records.content, func(string) (File, error) { return OpenNonceFile(paths[1]) })
-	})
+	for _, slots := range []*slotFile{s.log.nonceRecords.nonces, s.log.nonceRecords.ballots} {
+		path := getSiblingPath(paths[1], slots.name)
+		slots.watched = watchFile(path, &slots.writeMutex, func() (io.Closer, error) { return replaceFile(&slots.file, path, slots.content, openSlotFile) })
+	}
 	if marker, isFile := s.marker.(*os.File); isFile {
 		watchFile(marker.Name(), &s.writeMutex, func() (io.Closer, error) {
 			reopened, err := OpenMarkerFile(marker.Name())

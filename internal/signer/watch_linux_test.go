@@ -23,12 +23,13 @@ func openOnDisk(t *testing.T, paths [2]string, markerPath string) *fixture {
 	}
 	marker, err := OpenMarkerFile(markerPath)
 	require.NoError(t, err)
-	nonceFile, err := OpenNonceFile(paths[1])
+	options := Options{Marker: marker}
+	closeRecordFiles, err := options.OpenRecordFiles(paths[1])
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		require.NoError(t, errors.Join(copies[0].Close(), copies[1].Close(), marker.Close(), nonceFile.Close()))
+		require.NoError(t, errors.Join(copies[0].Close(), copies[1].Close(), marker.Close(), closeRecordFiles()))
 	})
-	opened, err := Open(testNetworkID, hashKeys(1), copies, Options{Marker: marker, NonceFile: nonceFile})
+	opened, err := Open(testNetworkID, hashKeys(1), copies, options)
 	require.NoError(t, err)
 	return &fixture{Signer: opened, t: t}
 }
@@ -47,9 +48,10 @@ func TestLostFilesAreRestored(t *testing.T) {
 		closeRestored := f.WatchFiles(monitor, paths, OpenLogFile)
 		require.NoError(t, f.RecordHorizon(Position{Round: 2}))
 		f.GetNonceRecords().SetRecord(1, 7)
+		f.GetNonceRecords().SetBallots(1, LogMaximum{7, 2, 1})
 		require.NoError(t, f.GetNonceRecords().Sync())
 		f.signRounds(3, 4)
-		for _, path := range []string{paths[0], paths[1], getNoncePath(paths[1]), markerPath} {
+		for _, path := range []string{paths[0], paths[1], getSiblingPath(paths[1], NonceFileName), getSiblingPath(paths[1], BallotFileName), markerPath} {
 			loseFile(path)
 		}
 		monitor.CheckFiles()
@@ -59,13 +61,14 @@ func TestLostFilesAreRestored(t *testing.T) {
 			monitor.CheckFiles()
 		}
 		f.signRounds(6, 6)
-		require.EqualValues(t, 6, monitor.CountLosses())
+		require.EqualValues(t, 7, monitor.CountLosses())
 		require.NoError(t, closeRestored())
 
 		restarted := openOnDisk(t, paths, markerPath)
 		require.True(t, restarted.MatchesMarker())
 		require.Equal(t, f.GetLogNonce(), restarted.GetLogNonce())
 		require.EqualValues(t, 7, restarted.GetNonceRecords().GetRecord(1))
+		require.Equal(t, LogMaximum{7, 2, 1}, restarted.GetNonceRecords().GetBallots(1))
 		require.Contains(t, restarted.TakeLoggedRequests(), buildPrepare(5))
 		for round := uint64(3); round <= 6; round++ {
 			restarted.requireRefused(buildRequest(protocol.TypePrepare, round, 2), ErrConflict)

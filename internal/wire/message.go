@@ -76,6 +76,7 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[ReleaseReply]()},
 	{Type: reflect.TypeFor[NodesAnnouncement]()},
 	{Type: reflect.TypeFor[HandoverDigest]()},
+	{Type: reflect.TypeFor[ReservationRenewal]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

@@ -74,6 +74,10 @@ type RecoveryRequest struct {
 	LogNonce uint64
 	// IsFencing makes the receiver a witness, whose record then confirms no other log. Otherwise the request is a query.
 	IsFencing bool
+	// Ballot orders the fencing requests of a member's logs. It is 0 in a query, and if the requester lacks the keys in office.
+	Ballot uint64
+	// IsLogIncomplete asks for the receiver's abstentions, because the requester abstains only after a quorum of others.
+	IsLogIncomplete bool
 }
 
 // Transcode implements [codec.Value].
@@ -81,16 +85,20 @@ func (m *RecoveryRequest) Transcode(c *codec.Codec) {
 	m.Probe.Transcode(c)
 	m.Claimant.Transcode(c)
 	c.Uint64(&m.LogNonce)
-	c.Bool(&m.IsFencing)
+	c.Bool(&m.IsLogIncomplete)
+	if c.Bool(&m.IsFencing); m.IsFencing {
+		c.Uint64(&m.Ballot)
+	}
 }
 
 // RecoveryReply answers a request. The message's Progress holds the replier's round.
 type RecoveryReply struct {
 	Nonce         uint64
 	IsPastHorizon bool
-	// IsFencing is that of the request, and Record the replier's durable record of the requester after it.
-	IsFencing bool
-	Record    uint64
+	// IsFencing is that of the request unless its ballot was too low, and Record the replier's durable record of the requester after it.
+	IsFencing   bool
+	Record      uint64
+	Reservation protocol.Reservation
 	// LatestStatement is the latest vote or proposal that the replier received from the requester.
 	LatestStatement *protocol.SignedStatement
 }
@@ -101,7 +109,20 @@ func (m *RecoveryReply) Transcode(c *codec.Codec) {
 	c.Bool(&m.IsPastHorizon)
 	c.Bool(&m.IsFencing)
 	c.Uint64(&m.Record)
+	m.Reservation.Transcode(c)
 	codec.Optional(c, &m.LatestStatement)
+}
+
+// ReservationRenewal reserves further rounds of the sender's member set for the receiver's vote log with LogNonce.
+type ReservationRenewal struct {
+	LogNonce    uint64
+	Reservation protocol.Reservation
+}
+
+// Transcode implements [codec.Value].
+func (m *ReservationRenewal) Transcode(c *codec.Codec) {
+	c.Uint64(&m.LogNonce)
+	m.Reservation.Transcode(c)
 }
 
 // ReportRequest is a [RecoveryRequest] on behalf of a remote signer whose vote log is unconfirmed. It asks for a [protocol.RoundReport].

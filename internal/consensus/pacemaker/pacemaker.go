@@ -41,8 +41,8 @@ const maxRetryCredit = 1.0 / 6
 // drainDelay is the time that a process needs to read its sockets after a suspension.
 const drainDelay = 2 * time.Millisecond
 
-// abstentionDelay, in periods, is the wait of rule 5.
-const abstentionDelay = 4
+// abstentionDelay, in periods, is the wait of rule 5. It lasts at least abstentionWriteCount writes of the vote log.
+const abstentionDelay, abstentionWriteCount = 4, 2
 
 // Observation is what the member has seen of its current round.
 type Observation struct {
@@ -253,7 +253,9 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 				p.failedRound = m.Round
 			}
 		}
-		if observed.MustAbstain || observed.HasSkipped && m.HasReached(p.enteredAt+m.ScalePeriod(abstentionDelay)+skipPhaseCount*m.GetTimeoutExtension()) {
+		// On a slow disk, an abstention that follows the skip vote at once would delay the next round's vote by a write.
+		abstainAt := p.enteredAt + max(m.ScalePeriod(abstentionDelay), abstentionWriteCount*m.Latencies.Signing.Estimate) + skipPhaseCount*m.GetTimeoutExtension()
+		if observed.MustAbstain || observed.HasSkipped && m.HasReached(abstainAt) {
 			decision.AbstentionNumber = p.abstentions.takeTurn(m)
 		}
 	}

@@ -35,9 +35,12 @@ func (r *Recovery) confirmContact(confirmedAt time.Duration) {
 	r.contact = contact{confirmedAt: confirmedAt, position: r.member.GetPosition(), nextQueryAt: confirmedAt + queryDelay}
 }
 
+// isUnreserved reports whether rounds and replies do not count as contact, because a rival may have had witnesses.
+func (r *Recovery) isUnreserved() bool { return r.IsPast && r.lapse.isOpen }
+
 // noteReply takes a reply to the current probe.
 func (r *Recovery) noteReply(sender *local.Peer) {
-	if m, contact := r.member, &r.contact; contact.repliers != nil {
+	if m, contact := r.member, &r.contact; contact.repliers != nil && !r.isUnreserved() {
 		if contact.repliers[sender] = true; len(contact.repliers) >= len(m.Members)-m.Verifier.QuorumSize {
 			r.confirmContact(contact.queriedAt)
 		}
@@ -78,7 +81,7 @@ func (r *Recovery) handleLostContact() {
 // This process has run throughout, so its former horizon still holds, and it can seal its open batches.
 func (r *Recovery) restoreHorizon() bool {
 	isConfirmed := !r.hasLease && r.fence.HasMatches() && r.GetLogState() == restart.LogConfirmed && r.isLogTrusted() && len(r.verifying) == 0
-	if r.formerHorizon == nil || r.fence.HasHorizon() || !r.HasQuorum || !isConfirmed {
+	if r.formerHorizon == nil || r.fence.HasHorizon() || !r.HasQuorum || !isConfirmed || !r.fence.IsReserved(r.member.GetPosition()) {
 		return false
 	}
 	r.fence.AdoptHorizon(*r.formerHorizon)
@@ -94,8 +97,11 @@ func (r *Recovery) maintainContact() {
 		r.handleLostContact()
 	}
 	// One peer can relay rounds.
-	if contact.position != m.GetPosition() && !r.isIsolated {
-		r.confirmContact(m.Now.Monotonic)
+	if contact.position != m.GetPosition() && !r.isIsolated && !r.isUnreserved() {
+		nextQueryAt := contact.nextQueryAt
+		if r.confirmContact(m.Now.Monotonic); r.lapse.isOpen {
+			contact.nextQueryAt = nextQueryAt
+		}
 	}
 	m.HasReached(r.getSilenceDeadline())
 	r.hasLostContact = r.hasLostContact && !r.HasQuorum
@@ -105,7 +111,7 @@ func (r *Recovery) maintainContact() {
 	if contact.nextQueryAt = m.ScheduleAfter(queryInterval); contact.repliers == nil {
 		contact.repliers, contact.queriedAt = make(map[*local.Peer]bool), m.Now.Monotonic
 	}
-	m.SendStream(r.buildRequest(), m.SamplePeers(len(m.Members), func(peer *local.Peer) bool { return peer.IsMember() && !contact.repliers[peer] })...)
+	m.SendStream(r.buildRequest(), m.SamplePeers(len(m.Members), func(peer *local.Peer) bool { return peer.IsMember() && (r.lapse.isOpen || !contact.repliers[peer]) })...)
 }
 
 // IsAwaitingQuorum reports whether the member recovers because it has lost contact, and has not regained it.

@@ -23,6 +23,7 @@ type Lease struct {
 	// Logged holds the statements that the vote log retains, oldest first.
 	Logged   []signer.Request
 	LogState restart.LogState
+	Window   restart.Window
 	// StartUnixMillis is the time of the signer's start or latest pause.
 	StartUnixMillis int64
 }
@@ -46,7 +47,7 @@ func (r *Recovery) SuspendSigning(reason local.Reason) {
 // ResumeSigning begins a recovery on behalf of a remote signer.
 func (r *Recovery) ResumeSigning(lease Lease) {
 	r.hasLease, r.Probe, r.signerState, r.signerStartUnixMillis = true, lease.Probe, lease.LogState, lease.StartUnixMillis
-	r.announcements = announcements{}
+	r.announcements, r.signerWindow, r.reserving.hasEarlierRounds = announcements{}, lease.Window, false
 	r.registrar.ReloadRecords()
 	r.restartForLease("")
 	for _, request := range lease.Logged {

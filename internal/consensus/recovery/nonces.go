@@ -83,6 +83,10 @@ func (r *Recovery) announceOnNewLink(peer *local.Peer) {
 // exchangeNonces passes the waiting nonces of other members to the records, and announces or releases this process's.
 func (r *Recovery) exchangeNonces() {
 	m, own := r.member, &r.announcements
+	if !r.reserving.hasEarlierRounds {
+		r.reserving.hasEarlierRounds = true
+		r.registrar.SetEarlierReservations(r.computeLastReservedRound(m.GetPosition()))
+	}
 	if deadline, isSet := r.registrar.GetDeadline(); isSet && r.Suspension == "" && m.HasReached(deadline) {
 		batch, refusals := r.registrar.TakeBatch(m.Now.Monotonic)
 		m.Actions.NonceBatch = batch
@@ -110,7 +114,8 @@ func (r *Recovery) exchangeNonces() {
 
 // queueRequest has message, which has the fields of request, answered once its nonce is recorded.
 func (r *Recovery) queueRequest(sender *local.Peer, request *wire.RecoveryRequest, message wire.Body) {
-	presentation := restart.Presentation{Member: sender.ID, LogNonce: request.LogNonce, Kind: restart.GetRequestKind(request.IsFencing)}
+	isFencing := request.IsFencing && restart.IsBallotPlausible(request.Ballot, r.member.Round)
+	presentation := restart.Presentation{Member: sender.ID, LogNonce: request.LogNonce, Kind: restart.GetRequestKind(isFencing), Ballot: request.Ballot}
 	r.queueClaim(sender, restart.Claim{Presentation: presentation, Claimant: request.Claimant, Message: message})
 }
 
@@ -150,16 +155,21 @@ func (r *Recovery) HandleNonceBatch(batch *restart.Batch) {
 func (r *Recovery) sendResponses(responses []restart.Response) {
 	for _, response := range responses {
 		peer := r.member.GetPeer(response.Member)
+		_, isReportRequest := response.Message.(*wire.ReportRequest)
+		if !response.Status.IsRefused && (response.Kind == restart.KindAnnouncement && response.Token == 0 || response.HasRemoteSigner && !isReportRequest) {
+			r.registrar.RequestRenewal(response.Claim)
+		}
 		if response.Status.IsRefused || response.Kind == restart.KindAnnouncement {
 			response.Status.IsOwnerSilent = response.Status.IsRefused && peer.ProcessCount < 2
 			r.member.SendStream(&response.Status, peer)
 			continue
 		}
+		isFencing, reservation := response.Kind == restart.KindRequest, r.reserveRounds(&response.Claim)
 		switch request := response.Message.(type) {
 		case *wire.RecoveryRequest:
-			r.sendReply(peer, request, response.Status.Record)
+			r.sendReply(peer, &wire.RecoveryReply{Nonce: request.Nonce, IsFencing: isFencing, Record: response.Status.Record, Reservation: reservation})
 		case *wire.ReportRequest:
-			r.requestReportSignature(peer.ID, request, response.Status.Record)
+			r.requestReportSignature(peer.ID, &wire.ReportRequest{Probe: request.Probe, LogNonce: request.LogNonce, IsFencing: isFencing}, response.Status.Record, reservation)
 		}
 	}
 }

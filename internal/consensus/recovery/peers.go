@@ -20,6 +20,10 @@ type peerRecord struct {
 	probe    *wire.Probe
 	vote     *wire.Vote
 	proposal *wire.Proposal
+	// isLogIncomplete is from the peer's latest request.
+	isLogIncomplete bool
+	// nextRenewalRound paces the peer's signed renewals.
+	nextRenewalRound uint64
 }
 
 // isLatest reports whether received is of the current member set, and held is not of a later round in it.
@@ -41,22 +45,24 @@ func (r *Recovery) NoteProposal(sender *local.Peer, proposal *wire.Proposal) {
 
 // HandleRequest returns the probe of a recovering peer. If isAdmitted, it replies once the peer's log nonce is recorded.
 func (r *Recovery) HandleRequest(sender *local.Peer, request *wire.RecoveryRequest, isAdmitted bool) {
-	r.peers.GetState(sender).probe = &request.Probe
+	record := r.peers.GetState(sender)
+	record.probe, record.isLogIncomplete = &request.Probe, request.IsLogIncomplete
 	r.ReturnProbe(sender, request.Probe)
 	r.noteRequest(sender)
 	switch {
 	case !isAdmitted:
 	case request.LogNonce < signer.MinLogNonce:
-		r.sendReply(sender, request, signer.RecordUnknown)
+		r.sendReply(sender, &wire.RecoveryReply{Nonce: request.Nonce, IsFencing: request.IsFencing, Record: signer.RecordUnknown})
 	default:
 		r.queueRequest(sender, request, request)
 	}
 }
 
-func (r *Recovery) sendReply(sender *local.Peer, request *wire.RecoveryRequest, nonceRecord uint64) {
+// sendReply completes and sends message.
+func (r *Recovery) sendReply(sender *local.Peer, message *wire.RecoveryReply) {
 	m, record := r.member, r.peers.GetState(sender)
 	// The other process under this key may have voted in later rounds than this one has reached.
-	message := &wire.RecoveryReply{Nonce: request.Nonce, IsFencing: request.IsFencing, Record: nonceRecord, IsPastHorizon: r.IsPast && m.HaltReason != local.ReasonSecondProcess}
+	message.IsPastHorizon = r.IsPast && m.HaltReason != local.ReasonSecondProcess
 	if vote := record.vote; vote != nil && vote.Statement.MemberSetHash == m.Verifier.MemberSetHash && sender.IsMember() {
 		message.LatestStatement = vote.BuildSigned(m.Verifier, sender.Index)
 	}

@@ -65,6 +65,12 @@ type progress struct {
 	formerHorizon *signer.Position
 	// isFencing is set once fencing requests have been sent.
 	isFencing bool
+	// ballot is that of the latest fencing request, and firstBallot that of the first.
+	ballot, firstBallot uint64
+	// fallbackStartedAt is the time of the latest batch in the rounds of a rival, or 0. headBatch is the latest batch.
+	fallbackStartedAt time.Duration
+	headBatch         uint64
+	lapse             lapse
 }
 
 // Recovery decides what a member may sign.
@@ -88,10 +94,12 @@ type Recovery struct {
 	nextRelayAt time.Duration
 	// signatureChecks limits the probe answers and announcements that are verified.
 	signatureChecks *admission.Quota
-	// These two describe a remote signer during its lease.
+	// These three describe a remote signer during its lease.
 	signerStartUnixMillis int64
 	signerState           restart.LogState
+	signerWindow          restart.Window
 	registrar             *restart.Registrar
+	reserving             reserving
 	announcements         announcements
 	// instanceID identifies this process's links to its peers.
 	instanceID uint64
@@ -121,6 +129,7 @@ func (r *Recovery) StartRecovery() {
 		startedAt: m.Now.Monotonic, nextAskAt: m.Now.Monotonic + r.getAskInterval(),
 		fence: restart.NewFence(m.State, r.log, m.Self.ID), refusers: make(map[*local.Peer]bool), verifying: make(map[*local.Peer]bool),
 	}
+	r.SetSignerWindow(r.signerWindow)
 	r.confirmContact(m.Now.Monotonic)
 	r.askPeers(len(m.Members))
 }
@@ -143,6 +152,7 @@ func (r *Recovery) restartRecovery(wasCurrent bool) {
 func (r *Recovery) RestoreStatement(request signer.Request) {
 	if request.Statement.Type.IsVote() {
 		r.loggedVotes = local.AppendBounded(r.loggedVotes, request, resentVoteCount)
+		r.NoteLoggedVote(request.Position)
 	} else if request.Statement.Type == protocol.TypeSeal {
 		r.loggedSeals = local.AppendBounded(r.loggedSeals, request, protocol.MaxSealLag)
 	}
@@ -164,7 +174,7 @@ func (r *Recovery) isSigningAllowed() bool {
 
 // MaySignAt reports whether the member may sign any new statement at position.
 func (r *Recovery) MaySignAt(position signer.Position) bool {
-	return r.isSigningAllowed() && r.fence.IsAboveHorizon(position)
+	return r.isSigningAllowed() && r.fence.IsAboveHorizon(position) && r.fence.IsReserved(position)
 }
 
 // MaySign reports whether the member may sign a new statement of the given type in its current round.
@@ -174,10 +184,11 @@ func (r *Recovery) MaySign(statementType protocol.StatementType) bool {
 		return false
 	case !statementType.SkipsRound():
 		return r.MaySignAt(position)
-	case r.fence.IsCoveredByFloor(position), !r.MaySignAt(position) && !r.maySkip:
+	case r.fence.IsCoveredByFloor(position), !r.MaySignAt(position) && !r.maySkip && !r.needsVoteToReserve():
 		return statementType == protocol.TypeAbstain && r.maySignLastAbstention()
 	default:
-		return r.isSigningAllowed() && (r.GetLogState() == restart.LogConfirmed || r.fence.PermitsStatement(statementType, position))
+		isPermitted := r.GetLogState() == restart.LogConfirmed || r.fence.PermitsStatement(statementType, position)
+		return r.isSigningAllowed() && isPermitted && r.fence.HasReservationFor(statementType, position)
 	}
 }
 
@@ -194,8 +205,10 @@ func (r *Recovery) MustAbstain() bool {
 
 func (r *Recovery) buildRequest() *wire.RecoveryRequest {
 	// An accepted risk needs no witnesses, but the member's former machine must be fenced nonetheless.
-	isFencing := r.needsWitnesses() || r.log.IsRiskAccepted() && !r.IsPast
-	return &wire.RecoveryRequest{Probe: r.Probe, Claimant: r.buildClaimant(), LogNonce: r.getLogNonce(), IsFencing: isFencing}
+	isFencing := r.needsWitnesses() || r.log.IsRiskAccepted() && (!r.IsPast || r.lapse.isOpen)
+	return &wire.RecoveryRequest{
+		Probe: r.Probe, Claimant: r.buildClaimant(), LogNonce: r.getLogNonce(), IsFencing: isFencing, Ballot: r.selectBallot(isFencing), IsLogIncomplete: !r.isLogTrusted(),
+	}
 }
 
 // needsWitnesses is false for a node with a remote signer, which counts only round reports as witnesses.
@@ -241,6 +254,7 @@ func (r *Recovery) HandleReply(sender *local.Peer, claimed wire.Progress, messag
 	if message.Nonce != r.Probe.Nonce || claimed.SetNumber != m.Verifier.MemberSet.Number {
 		return
 	}
+	r.fence.AddReservation(sender.ID, message.Reservation)
 	if r.noteReply(sender); r.IsPast || r.verifying[sender] {
 		return
 	}
@@ -259,8 +273,8 @@ func (r *Recovery) HandleReply(sender *local.Peer, claimed wire.Progress, messag
 	}
 	delete(r.refusers, sender)
 	r.fence.AddReply(sender.ID, restart.Reply{
-		Round: claimed.Round, IsPastHorizon: message.IsPastHorizon,
-		IsMatch: r.log.AcceptsRecord(message.Record), IsWitness: message.IsFencing || r.hasLease,
+		Round: claimed.Round, IsPastHorizon: message.IsPastHorizon, Reservation: message.Reservation,
+		IsMatch: r.log.AcceptsRecord(message.Record), IsWitness: r.isWitness(message.IsFencing, message.Reservation) || r.hasLease,
 	})
 }
 
@@ -316,8 +330,9 @@ func (r *Recovery) FollowHandover(handover *protocol.Header) {
 	if r.hasLease {
 		startUnixMillis = r.signerStartUnixMillis
 	}
+	r.reserving.awaitedRound, r.reserving.lastHurriedRound = 0, 0
 	r.fence.FollowHandover(handover, startUnixMillis)
-	if !r.fence.HasHorizon() {
+	if r.SetSignerWindow(r.signerWindow); !r.fence.HasHorizon() {
 		r.StartRecovery()
 	}
 }
@@ -335,9 +350,12 @@ func (r *Recovery) confirmLog() {
 // AdvanceRecovery takes the horizon once the replies allow it, and ends the recovery above it.
 func (r *Recovery) AdvanceRecovery() {
 	m := r.member
+	r.followLapse()
 	r.maintainContact()
 	r.fence.UpdateConfirmation()
 	r.exchangeNonces()
+	r.renewReservations()
+	r.awaitRivalRounds()
 	if m.IsAwaitingSet {
 		return
 	}
@@ -381,7 +399,7 @@ func (r *Recovery) AdvanceRecovery() {
 	// At genesis, after a power loss everywhere, or while faulty members do not reply, the cluster cannot advance without this member.
 	r.maySkip = r.maySkip && r.isLogTrusted()
 	r.fallback.ObserveReplies(m.Now.Monotonic, r.fence, r.GetLogState())
-	if !r.maySkip && m.HasReached(r.fallback.ComputeDeadline(r.startedAt, m.ScalePeriod(1))) && r.HasQuorum && r.isLogTrusted() && !r.IsAwaitingWitnesses() && len(r.verifying) == 0 {
+	if !r.maySkip && m.HasReached(r.fallback.ComputeDeadline(max(r.startedAt, r.fallbackStartedAt), m.ScalePeriod(1))) && r.HasQuorum && r.isLogTrusted() && !r.IsAwaitingWitnesses() && len(r.verifying) == 0 {
 		if r.maySkip = true; !r.fence.HasHorizon() {
 			r.takeHorizon()
 		}
@@ -421,9 +439,12 @@ func (r *Recovery) IsPendingRoundOpen() bool {
 }
 
 func (r *Recovery) takeHorizon() signer.Position {
-	horizon := r.fence.TakeHorizon()
+	var horizon signer.Position
 	if r.hasLease {
+		horizon = r.fence.TakeHorizon()
 		r.member.Actions.SignerHorizon = &horizon
+	} else {
+		horizon = r.fence.TakeWitnessedHorizon()
 	}
 	if r.isLossAccepted() && r.log.GetFloor().SetNumber < horizon.SetNumber {
 		// An accepted risk lasts only until the next vote, so the floor moves to this set.

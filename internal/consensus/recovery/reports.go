@@ -55,7 +55,8 @@ func (r *Recovery) requestReports() {
 	}
 	reports.requestCount, reports.nextRequestAt = reports.requestCount+1, m.ScheduleAfter(r.getAskInterval())
 	isMissing := func(peer *local.Peer) bool { return peer.IsMember() && !reports.isRelayed[peer] }
-	m.SendStream(&wire.ReportRequest{Probe: r.Probe, Claimant: r.buildClaimant(), LogNonce: r.getLogNonce(), IsFencing: reports.isFencing}, m.SamplePeers(maxCount, isMissing)...)
+	request := &wire.ReportRequest{Probe: r.Probe, Claimant: r.buildClaimant(), LogNonce: r.getLogNonce(), IsFencing: reports.isFencing, Ballot: r.selectBallot(reports.isFencing)}
+	m.SendStream(request, m.SamplePeers(maxCount, isMissing)...)
 }
 
 // HandleReportRequest has the sender's log nonce recorded, and then this member's round signed.
@@ -65,11 +66,11 @@ func (r *Recovery) HandleReportRequest(sender *local.Peer, request *wire.ReportR
 	}
 }
 
-func (r *Recovery) requestReportSignature(requester protocol.MemberID, request *wire.ReportRequest, record uint64) {
+func (r *Recovery) requestReportSignature(requester protocol.MemberID, request *wire.ReportRequest, record uint64, reservation protocol.Reservation) {
 	if m := r.member; m.HasKeys && m.HaltReason == "" && r.Suspension == "" {
 		m.RequestUnlogged(signer.UnloggedRequest{RoundReport: &protocol.RoundReport{
 			MemberSetHash: m.Verifier.MemberSetHash, Member: m.Self.ID, Requester: requester, Nonce: request.Nonce, Round: m.Round,
-			LogNonce: request.LogNonce, Record: record, IsFencing: request.IsFencing,
+			LogNonce: request.LogNonce, Record: record, IsFencing: request.IsFencing, Reservation: reservation,
 		}})
 	}
 }
@@ -83,8 +84,13 @@ func (r *Recovery) SendReport(result signer.UnloggedResult) {
 
 // HandleReport relays a requested report to the remote signer, if this member has reached its round.
 func (r *Recovery) HandleReport(sender *local.Peer, report *protocol.RoundReport) {
+	if report.Nonce == 0 {
+		r.relayRenewal(sender, report)
+		return
+	}
 	m, isRelayed := r.member, r.reports.isRelayed
-	if isRelayed != nil && !isRelayed[sender] && r.needsReports() && report.IsFencing == r.reports.isFencing &&
+	isRequested := r.isWitness(report.IsFencing, report.Reservation) == r.reports.isFencing && report.IsFencing == r.reports.isFencing
+	if isRelayed != nil && !isRelayed[sender] && r.needsReports() && isRequested &&
 		report.Nonce == r.Probe.Nonce && report.MemberSetHash == m.Verifier.MemberSetHash && report.Round <= m.Round {
 		isRelayed[sender], m.Actions.RoundReports = true, append(m.Actions.RoundReports, report)
 	}

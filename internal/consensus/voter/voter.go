@@ -212,6 +212,9 @@ func (v *Voter) sendVote(vote *wire.Vote) {
 	case round == m.Round && v.votes.logged[vote.Statement.Type] == nil:
 		v.votes.logged[vote.Statement.Type] = vote
 		v.sender.SendUntil(isSuperseded, vote, v.topology.ListFirstSkipRecipients(vote)...)
+		if vote.Statement.Type == protocol.TypeAbstain {
+			v.sender.SendOnce(vote, v.recovery.ListIncompletePeers()...)
+		}
 	}
 }
 
@@ -287,9 +290,10 @@ func (v *Voter) BuildObservation() pacemaker.Observation {
 	// A member that has prepared a repeat, whose batch has been certified since, can vote for no new header in that round.
 	hasUsedVote := v.votes.preparedIn != nil && v.votes.preparedIn != v.attempt
 	mayOnlySkip := v.recovery.MaySign(protocol.TypeAbstain) && !v.recovery.MaySign(protocol.TypePrepare)
+	mustHurry := v.recovery.MustHurry()
 	return pacemaker.Observation{
 		HasProposal: v.attempt.Proposal.GetHeader() != nil, HasAnchoredEarly: v.earlyAnchorRound == v.member.Round,
-		HasFailed:  v.attempt.refusal != "" || hasUsedVote || mayOnlySkip,
-		HasSkipped: v.votes.isSkipRequested, MustAbstain: v.recovery.MustAbstain(),
+		HasFailed:  v.attempt.refusal != "" || hasUsedVote || mayOnlySkip || mustHurry,
+		HasSkipped: v.votes.isSkipRequested, MustAbstain: v.recovery.MustAbstain() || mustHurry,
 	}
 }

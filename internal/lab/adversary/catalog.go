@@ -69,6 +69,8 @@ func buildCatalog() []entry {
 		{"forged_recovery_replies", groupRecovery, forging, rewriteBody[*wire.RecoveryReply](forgeRecoveryReply)},
 		{"understated_recovery_replies", groupRecovery, covert, rewriteBody[*wire.RecoveryReply](understateRecoveryReply)},
 		{"ignored_recovery_requests", groupRecovery, covert, rewriteBody[*wire.RecoveryReply](dropRecoveryReply)},
+		{"overstated_rivals", groupRecovery, covert, rewriteBody[*wire.RecoveryReply](overstateRivals)},
+		{"withheld_renewals", groupRecovery, covert, rewriteBody[*wire.ReservationRenewal](dropRenewal)},
 
 		{"malformed_flood", groupFlood, forging, new(malformedFlooder)},
 		{"valid_flood", groupFlood, covert, new(validFlooder)},

@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"math"
+
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
@@ -111,9 +113,10 @@ func swapCertifiedHeaders(_ *Liar, p packet, chain *wire.Chain) ([]packet, bool)
 func dropRecoveryReply(*Liar, packet, *wire.RecoveryReply) ([]packet, bool) { return nil, true }
 
 // understateRecoveryReply invites a horizon below the rounds that the requester signed in.
-// It claims to be a witness, and to have the requester's log nonce recorded.
+// It claims to be a witness, to have the requester's log nonce recorded, and to have reserved every round for that log alone.
 func understateRecoveryReply(l *Liar, p packet, reply *wire.RecoveryReply) ([]packet, bool) {
 	forged := &wire.RecoveryReply{Nonce: reply.Nonce, IsPastHorizon: true, IsFencing: true}
+	forged.Reservation = protocol.Reservation{Ballot: reply.Reservation.Ballot, LastRound: math.MaxUint64}
 	for _, requester := range p.to {
 		forged.Record = l.logNonces[requester]
 	}
@@ -121,6 +124,15 @@ func understateRecoveryReply(l *Liar, p packet, reply *wire.RecoveryReply) ([]pa
 	p.message.Progress.Round, p.message.Progress.Batch = 1, 0
 	return []packet{p}, true
 }
+
+// overstateRivals claims that another log of the requester has the highest ballot and every round.
+func overstateRivals(_ *Liar, p packet, reply *wire.RecoveryReply) ([]packet, bool) {
+	forged := *reply
+	forged.Reservation.RivalBallot, forged.Reservation.RivalRound = math.MaxUint64, math.MaxUint64
+	return []packet{p.replaceBody(&forged)}, true
+}
+
+func dropRenewal(*Liar, packet, *wire.ReservationRenewal) ([]packet, bool) { return nil, true }
 
 // forgeRecoveryReply shows the requester a vote that it never signed, so that it distrusts its vote log.
 func forgeRecoveryReply(l *Liar, p packet, reply *wire.RecoveryReply) ([]packet, bool) {

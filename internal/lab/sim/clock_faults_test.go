@@ -131,9 +131,12 @@ func TestStampLeadEndsSoonAfterAFault(t *testing.T) {
 	s.runFor(30 * time.Second)
 	removeFilter()
 	earlyRootCount := countMessages(s, "StampRoot")
-	s.runFor(time.Minute)
+	// The lead decays only in batches with a stamp, whose number in a given time depends on the seed.
+	const timelyRunLength, stepCount, rootsPerStep = 16, 6, 6
+	s.runFor(2 * time.Minute)
 	countAfterFault := *earlyRootCount
 	require.Positive(t, countAfterFault)
+	require.LessOrEqual(t, countAfterFault, timelyRunLength+stepCount*rootsPerStep+2)
 	s.runFor(10 * time.Second)
-	require.Less(t, *earlyRootCount-countAfterFault, 3, "with a lead, the member sends one for each of the 20 batches")
+	require.Equal(t, countAfterFault, *earlyRootCount, "with a lead, the member sends one for each batch with a stamp")
 }

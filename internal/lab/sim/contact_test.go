@@ -21,6 +21,7 @@ func TestDisconnectedMemberRecoversBeforeItSigns(t *testing.T) {
 		s.addFilter(filter{isPartition: areLinksClosed, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
 			return from == target.id && !isReachable[to] || to == target.id && !isReachable[from]
 		}})
+		s.refreshAllLinks(0)
 		s.runFor(outage)
 		status := target.processes[0].status
 		require.Equal(t, [2]string{string(consensus.StateStalled), string(consensus.ReasonNoQuorum)}, [2]string{string(status.State), string(status.Reason)})

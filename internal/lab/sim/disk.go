@@ -42,8 +42,8 @@ func (file *logFile) isDurable(data []byte) bool {
 // the archive; logs[1] is beside the keys.
 type disk struct {
 	logs [2]*logFile
-	// nonces holds the nonce records, beside the keys.
-	nonces *signertest.File
+	// nonces and ballots hold the nonce records, beside the keys.
+	nonces, ballots *signertest.File
 	// marker is in the machine's memory, so no clone includes it.
 	marker signertest.Marker
 	archive
@@ -53,18 +53,18 @@ type disk struct {
 }
 
 func newEmptyDisk() *disk {
-	return &disk{logs: [2]*logFile{newLogFile(nil), newLogFile(nil)}, nonces: signertest.NewFile(nil)}
+	return &disk{logs: [2]*logFile{newLogFile(nil), newLogFile(nil)}, nonces: signertest.NewFile(nil), ballots: signertest.NewFile(nil)}
 }
 
 func (d *disk) cloneContent() *disk {
 	return &disk{
 		logs: [2]*logFile{newLogFile(d.logs[0].GetContent()), newLogFile(d.logs[1].GetContent())}, archive: d.archive.cloneContent(), evidence: d.evidence.cloneContent(),
-		nonces: signertest.NewFile(d.nonces.GetContent()), handovers: d.handovers, membershipState: d.membershipState,
+		nonces: signertest.NewFile(d.nonces.GetContent()), ballots: signertest.NewFile(d.ballots.GetContent()), handovers: d.handovers, membershipState: d.membershipState,
 	}
 }
 
 // keepKeyDirectory takes the files beside the keys from previous: one vote log, the nonce records, and the copy of the proofs, which a start merges.
 func (d *disk) keepKeyDirectory(previous *disk) {
-	d.logs[1], d.nonces = previous.logs[1], previous.nonces
+	d.logs[1], d.nonces, d.ballots = previous.logs[1], previous.nonces, previous.ballots
 	d.evidence.proofs = slices.Concat(d.evidence.proofs, previous.evidence.proofs)
 }

@@ -262,14 +262,14 @@ func (s faultInjector) injectClockStep() {
 	}
 }
 
-// injectSecondProcess runs a key twice. Other faults can hide the two processes
-// from each other, so the member is at risk; a directed test covers the healthy network.
+// injectSecondProcess runs a key twice. Other faults can hide the two processes from each other, and each
+// has its own records of the other members, so the member is at risk. A directed test covers the healthy network.
 func (s faultInjector) injectSecondProcess() {
 	m := s.pickTarget()
 	if len(m.processes) != 1 || !m.isHonest() || !s.hasFaultBudget(m) {
 		return
 	}
-	m.isAtRisk = true
+	m.isDuplicated, m.isAtRisk = !m.isFaulty(), true
 	second := m.startProcess(m.disk.cloneContent())
 	second.runAfter(2*s.drawOutage(), func() {
 		m.killProcesses(false)

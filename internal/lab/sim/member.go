@@ -42,6 +42,9 @@ type member struct {
 	// isAtRisk is set once the member has met a fault that no protocol can mask.
 	// It then counts among the f, and its conflicting statements are no violation.
 	isAtRisk bool
+	// isDuplicated is set if only a second process puts the member at risk, and no peer has lost ballots since.
+	// Its statements must then not conflict, although one process may abstain where the other commits.
+	isDuplicated bool
 }
 
 func (s *Simulation) newMember(id protocol.MemberID, keys signer.Keys, record protocol.MemberRecord) *member {
@@ -69,7 +72,7 @@ func (m *member) getSignerOptions() signer.Options {
 
 func (m *member) openSigner(storage *disk) *signer.Signer {
 	options := m.getSignerOptions()
-	options.FindKeys, options.Marker, options.NonceFile = m.findKeys, &storage.marker, storage.nonces
+	options.FindKeys, options.Marker, options.NonceFile, options.BallotFile = m.findKeys, &storage.marker, storage.nonces, storage.ballots
 	m.openCount++
 	options.FreshLogNonce = m.openCount << 32
 	opened, err := signer.Open(m.simulation.verifier.NetworkID, m.keys, [2]signer.File{storage.logs[0], storage.logs[1]}, options)
@@ -118,10 +121,18 @@ func (m *member) moveToNewMachine() (moveBack func()) {
 	}
 }
 
+// recordBallotLoss follows the loss or rollback of a member's ballots, which then counts among the faulty ones for a duplicated member.
+func (s *Simulation) recordBallotLoss() {
+	for _, m := range s.members {
+		m.isDuplicated = false
+	}
+}
+
 // loseNonceRecords stops m, and deletes its records of the other members.
 func (m *member) loseNonceRecords() {
 	m.killProcesses(false)
-	m.disk.nonces = signertest.NewFile(nil)
+	m.simulation.recordBallotLoss()
+	m.disk.nonces, m.disk.ballots = signertest.NewFile(nil), signertest.NewFile(nil)
 }
 
 // isNonceRecorded reports whether every other running honest member in office would match the log nonce of p.

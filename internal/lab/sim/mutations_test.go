@@ -32,6 +32,7 @@ const (
 	recoveryPath     = "internal/consensus/recovery/recovery.go"
 	fencePath        = "internal/restart/fence.go"
 	thresholdsPath   = "internal/restart/thresholds.go"
+	reservationsPath = "internal/restart/reservations.go"
 	recordsPath      = "internal/restart/records.go"
 	registrarPath    = "internal/restart/registrar.go"
 	votesPath        = "internal/consensus/safety/votes.go"
@@ -41,6 +42,12 @@ const (
 	rulesPath        = "internal/signer/rules.go"
 	timePath         = "internal/consensus/safety/time.go"
 	statementPath    = "internal/protocol/statement.go"
+)
+
+// Reservations repeat some checks of the horizon and of the nonce records, so the mutations of those also apply one of these.
+var (
+	ignoreRivalRounds  = substitution{reservationsPath, "Round: rivalRound + 1}", "Round: min(rivalRound, 1)}"}
+	ignoreRivalBallots = disableCondition(reservationsPath, "rivalBallot != 0 && rivalBallot >= ballot")
 )
 
 var mutations = []mutation{
@@ -127,7 +134,7 @@ var mutations = []mutation{
 	newMutation("audit_lowest_seal", "voided_seal", "none",
 		substitution{auditPath, "Inputs{Seal: anchor.Seal}", "Inputs{}"}),
 
-	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{fencePath, "\thorizon.Round++\n", ""}),
+	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{fencePath, "\thorizon.Round++\n", ""}, ignoreRivalRounds),
 	newDirectedMutation("horizon_quorum", "TestLostLogSignsOnlyAboveEarlierRounds",
 		substitution{fencePath, "counts.pastWitnessCount >= f.GetWitnessThreshold()", "counts.pastCount >= 1"}, disableCondition(fencePath, "len(f.replies)+1 < f.state.Verifier.QuorumSize")),
 	newDirectedMutation("rollback_witnesses", "TestRestoredMemberWaitsForWitnessOfLostBatches", substitution{recoveryPath, " && !r.IsAwaitingWitnesses()", ""}),
@@ -137,18 +144,22 @@ var mutations = []mutation{
 	newDirectedMutation("horizon_stops_signing", "TestLostLogSignsOnlyAboveEarlierRounds",
 		disableCondition(rulesPath, "!h.floor.IsBefore(candidate.Position)"),
 		substitution{recoveryPath, " && r.fence.IsAboveHorizon(position)", ""}),
-	newDirectedMutation("abstention_replaces_skip", "TestRestoredMemberAbstainsAfterUnwitnessedCommitVote", substitution{fencePath, "position.Round++", "position.Round += 2"}),
+	newDirectedMutation("abstention_replaces_skip", "TestRestoredMemberAbstainsAfterUnwitnessedCommitVote", substitution{fencePath, "position.Round++", "position.Round += 2"}, ignoreRivalRounds),
 	newMutation("abstention_threshold", "", "power_loss", substitution{statementPath, "ComputeQuorumSize(memberCount) + 1", "ComputeQuorumSize(memberCount)"}),
 	// An engine abstains only after a skip vote or below its horizon, so that condition is removed with the signer's rule.
 	newMutation("commit_excludes_abstention", "", "none", disableCondition(statementPath, "isCommitAndAbstention && s.MemberSetHash == other.MemberSetHash"),
 		substitution{"internal/consensus/pacemaker/pacemaker.go", "if observed.MustAbstain ||", "if observed.HasProposal || observed.MustAbstain ||"}),
 	newDirectedMutation("lost_log_abstains_last", "TestLostLogOnlyCompletesAbstentionCertificate", substitution{fencePath, "return abstentionCount >=", "return abstentionCount+1 >="}),
 	newDirectedMutation("nonce_matches", "TestStaleMachineWaitsForWitness", substitution{thresholdsPath, "threshold.missingCount <= 0", "threshold.missingCount <= 1"}),
-	newDirectedMutation("request_ends_record", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "next = signer.RecordUnknown", "next = record"}),
+	newDirectedMutation("request_ends_record", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "next = signer.RecordUnknown", "next = record"}, ignoreRivalBallots),
 	newDirectedMutation("record_sync", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "store.Sync()", "error(nil)"}),
 	newDirectedMutation("lost_record_is_unknown", "TestStaleMachineWaitsForWitness",
 		substitution{"internal/signer/nonce_records.go", "if log.state.version == initialLogVersion {", "if true {"}),
-	newDirectedMutation("announcement_token", "TestStaleMachineWaitsForWitness", substitution{registrarPath, " && claim.Token != 0 && claim.Token == entry.token", ""}),
+	newDirectedMutation("announcement_token", "TestStaleMachineWaitsForWitness", substitution{registrarPath, " && claim.Token != 0 && claim.Token == entry.token", ""}, ignoreRivalBallots),
+	newDirectedMutation("reserved_rounds", "TestFirstMachineStopsBehindPartition",
+		substitution{reservationsPath, "return position.Round <= f.reservations.lastRound ||", "return true ||"}),
+	newDirectedMutation("rival_ballot", "TestFirstMachineStopsBehindPartition", ignoreRivalBallots),
+	newDirectedMutation("rival_rounds", "TestSecondMachineWaitsForRoundsOfFirst", ignoreRivalRounds),
 	newDirectedMutation("matches_of_earlier_sets", "TestMoveSeeds", substitution{thresholdsPath, "f.findFirstSetNumber(), f.setNumber)", "f.setNumber, f.setNumber)"}),
 	newDirectedMutation("joiner_witnesses", "TestMoveSeeds", substitution{thresholdsPath, "QuorumSize + 1", "QuorumSize"}),
 	// The peers' refusal and the probe each stop a second process, so both checks are removed.

@@ -98,13 +98,22 @@ type linkState struct {
 	links        wire.LinkSet
 }
 
+// listReachable returns the processes of other that are not on another side than p.
+func (p *process) listReachable(other *member) []*process {
+	if p.side == 0 {
+		return other.processes
+	}
+	return slices.DeleteFunc(slices.Clone(other.processes), func(peer *process) bool { return peer.side != 0 && peer.side != p.side })
+}
+
 func (p *process) refreshLink(other *member) {
-	count := len(other.processes)
+	reachable := p.listReachable(other)
+	count := len(reachable)
 	if s := p.simulation; s.isPartitioned(p.id, other.id) || s.isPartitioned(other.id, p.id) || p.hasExpelled(other.id) || count > 0 && other.processes[0].hasExpelled(p.id) {
 		count = 0
 	}
 	state := linkState{processCount: count}
-	for index, linked := range other.processes[:count] {
+	for index, linked := range reachable[:count] {
 		state.links.ProcessIDs[index], state.links.OwnID = linked.processID, p.processID
 	}
 	if other == p.member {
@@ -176,7 +185,7 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, del
 		if sent == nil || sent.isDatagram != isDatagram {
 			sent = &transmission{p.id, decoded, len(frame), isDatagram}
 		}
-		for _, receiver := range s.members[id].processes {
+		for _, receiver := range p.listReachable(s.members[id]) {
 			if s.drawChance(conditions.LossRate) || isDatagram && len(frame) > cmp.Or(s.network.maxDatagramSize, len(frame)) {
 				s.recordPathDisturbance(p.id, id, 0)
 			} else {
@@ -213,7 +222,7 @@ func (p *process) transmitOpaque(to protocol.MemberID, size int, handleArrival f
 	if s.isPartitioned(p.id, to) || p.isLinkClosedByExpulsion(to) {
 		return
 	}
-	for _, receiver := range s.members[to].processes {
+	for _, receiver := range p.listReachable(s.members[to]) {
 		if !s.drawChance(s.network.conditions.LossRate) {
 			readFrame := func() {
 				if !receiver.enforceExpulsion(p.id) {

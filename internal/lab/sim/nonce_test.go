@@ -37,15 +37,18 @@ func TestStaleMachineWaitsForWitness(t *testing.T) {
 				s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
 					return getMessageKind(message) == "NonceAnnouncement"
 				}})
-				// The members that stay behind reply to the second machine, and get no later certificate.
+				// The members that stay behind reply to the second machine, and get no certificate once it has passed its horizon.
+				hasPassed, isMoved := false, false
 				removeFilter := s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
-					return slices.Contains(behind, s.members[to]) && getMessageKind(message) != "RecoveryRequest"
+					hasPassed = hasPassed || isMoved && target.isVotingAt(0)
+					return hasPassed && slices.Contains(behind, s.members[to]) && getMessageKind(message) != "RecoveryRequest"
 				}})
 				var restores []func()
 				for _, m := range s.members[1:faultyEnd] {
 					restores, m.isAtRisk = append(restores, m.takeSnapshot()), true
 				}
 				moveBack := target.moveToNewMachine()
+				isMoved = true
 				requireResumption(t, target)
 				s.isolateMembers(witnesses...)
 				s.runFor(time.Second)

@@ -155,6 +155,7 @@ func (past *history) countStatements() (statementCount int) {
 
 func (o *oracle) recordLogLoss(m *member, isRolledBack bool) {
 	past := &o.histories[m.id]
+	o.simulation.recordBallotLoss()
 	m.isLogIncomplete, past.lostRound, past.isRolledBack = true, past.highestRound, isRolledBack
 }
 
@@ -204,7 +205,7 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	if !p.isHonest() || slices.Contains(past.statements[round], statement) {
 		return
 	}
-	if !p.isAtRisk {
+	if !p.isAtRisk || p.isDuplicated {
 		o.checkConsistency(p, statement)
 	}
 	past.statements[round] = append(past.statements[round], statement)
@@ -256,7 +257,7 @@ func (o *oracle) checkConsistency(p *process, statement protocol.Statement) {
 			continue
 		}
 		isCommitAndAbstention := min(statement.Type, earlier.Type) == protocol.TypeCommit && max(statement.Type, earlier.Type) == protocol.TypeAbstain
-		if isCommitAndAbstention || isConflict(statement, earlier) || isConflict(earlier, statement) {
+		if isCommitAndAbstention && !p.isDuplicated || isConflict(statement, earlier) || isConflict(earlier, statement) {
 			o.reportViolation(PropertyNoConflict, "member=%d signed a %s and a %s", p.id, earlier, statement)
 		}
 	}
@@ -342,7 +343,7 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 		o.tickets[ticketKey{p.id, body.Batch}] = ticketHistory{isAnnounced: true}
 		return
 	case *wire.RecoveryRequest:
-		p.replies.latest = recoveryKey{body.Nonce, message.Progress.SetNumber, body.IsFencing}
+		p.replies.recordRequest(body, message.Progress.SetNumber)
 		return
 	case *wire.AuditRequest:
 		o.simulation.counts["audit"]++

@@ -21,6 +21,14 @@ type replyHistory struct {
 	lowestRounds map[recoveryKey]map[protocol.MemberID]uint64
 	// latest is the key of the process's latest request.
 	latest recoveryKey
+	// firstBallot is that of the first request with the key latest.
+	firstBallot uint64
+}
+
+func (h *replyHistory) recordRequest(request *wire.RecoveryRequest, setNumber uint32) {
+	if key := (recoveryKey{request.Nonce, setNumber, request.IsFencing}); key != h.latest {
+		h.latest, h.firstBallot = key, request.Ballot
+	}
 }
 
 func (p *process) recordReply(sender *member, claimed wire.Progress, reply *wire.RecoveryReply) {
@@ -31,6 +39,8 @@ func (p *process) recordReply(sender *member, claimed wire.Progress, reply *wire
 		return
 	}
 	h, key := &p.replies, recoveryKey{reply.Nonce, claimed.SetNumber, reply.IsFencing}
+	// A liar that claims to be a witness without the request's ballot has answered only a query.
+	key.isFencing = key.isFencing && (sender.isHonest() || key == h.latest && reply.Reservation.Ballot >= h.firstBallot)
 	if h.lowestRounds == nil {
 		h.lowestRounds = make(map[recoveryKey]map[protocol.MemberID]uint64)
 	}

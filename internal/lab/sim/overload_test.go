@@ -95,8 +95,6 @@ func (c overloadCase) measureOverload(t *testing.T, seed uint64, memberCount, sl
 // The limits of every overloadCase.
 const minGoodputShare, maxFrameRatio = 0.7, 1.3
 
-var halfPacketCap = overloadCase{isPacketCap: true, capacityPercent: 50}
-
 func listOverloadCases() (cases []overloadCase) {
 	for _, c := range []overloadCase{{isOneSite: true}, {isOneSite: true, hasSilentThird: true}, {}, {hasSilentThird: true}, {isPacketCap: true}, {isPacketCap: true, hasSilentThird: true}} {
 		for _, c.capacityPercent = range []int{90, 70, 50, 30} {
@@ -138,28 +136,10 @@ func runOverloadCases(t *testing.T, isSelected func(overloadCase) bool, test fun
 func TestOverloadCostsOnlyItsShare(t *testing.T) {
 	t.Parallel()
 	runOverloadCases(t, func(c overloadCase) bool {
-		return !c.missesGoodputLimit() && !c.missesFrameLimit() && c != halfPacketCap
+		return !c.missesGoodputLimit() && !c.missesFrameLimit()
 	}, func(t *testing.T, c overloadCase) {
 		c.requireGoodput(t, func(result overloadResult) { require.LessOrEqual(t, result.frameRatio, maxFrameRatio) })
 	})
-}
-
-// One of 40 seeds misses the limit, so a second miss among the first is a regression.
-func TestKnownIssueHalfPacketCapCanCostMoreThanItsShare(t *testing.T) {
-	t.Parallel()
-	const minSeedCount, maxSeed = 4, 100
-	missCount := 0
-	for seed := uint64(1); seed <= minSeedCount || seed <= maxSeed && missCount == 0; seed++ {
-		result := halfPacketCap.measureOverload(t, seed, 40, 60)
-		require.True(t, result.hasRecovered, "seed=%d: %s", seed, result.recovered)
-		require.LessOrEqual(t, result.frameRatio, maxFrameRatio)
-		require.Greater(t, result.goodputShare, minGoodputShare-0.05, "seed=%d", seed)
-		if result.goodputShare < minGoodputShare {
-			missCount++
-		}
-	}
-	require.LessOrEqual(t, missCount, 1)
-	knownissue.RequireReproduced(t, missCount > 0)
 }
 
 // getKnownMinGoodputShare bounds a case that misses minGoodputShare. It is just below the lowest result of ten seeds.

@@ -55,6 +55,8 @@ type process struct {
 	evidence  *evidenceService
 	startedAt time.Duration
 	isKilled  bool
+	// side, unless 0, keeps the process from all processes of another side.
+	side int
 
 	// inbox holds the inputs that wait for the next wake-up, and spareInbox the buffer for those after it.
 	inbox, spareInbox []input
@@ -87,10 +89,12 @@ type process struct {
 	observed            observations
 }
 
-func (m *member) startProcess(storage *disk) *process {
+func (m *member) startProcess(storage *disk) *process { return m.startProcessOnSide(storage, 0) }
+
+func (m *member) startProcessOnSide(storage *disk, side int) *process {
 	s := m.simulation
 	s.recordEvent("start", m.id, nil)
-	p := &process{member: m, storage: storage, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
+	p := &process{member: m, storage: storage, side: side, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
 	p.roundTrips, p.wake = make([]time.Duration, len(s.members)), p.handleWake
 	p.admission, p.unreadUntil = admission.NewController(s.getPeriod(), len(s.members)), make([]time.Duration, len(s.members))
 	isMarkerMissing := storage.marker == signertest.Marker{}
@@ -143,6 +147,7 @@ func (p *process) killProcess(isPowerLoss bool) {
 	}
 	if isPowerLoss {
 		p.storage.nonces.LosePower(s.random)
+		p.storage.ballots.LosePower(s.random)
 	} else {
 		p.flushCommits()
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/restart"
 )
 
 // The member count is a multiple of 3, so the honest members are one more than a quorum, and no operator acts.
@@ -23,12 +25,14 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 		inject                func(*member)
 		groupSize, groupCount int
 		outage, timeout       time.Duration
+		// isQuorumLeft is set if the cluster advances without the targets. A rebooted one then waits for the rounds that its previous boot had reserved.
+		isQuorumLeft bool
 	}{
-		"one reboots":    {rebootMember, 1, 1, 0, 770 * time.Millisecond},
-		"two reboot":     {rebootMember, 2, 1, 0, 2570 * time.Millisecond},
-		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, 2500 * time.Millisecond},
-		"two pause":      {pauseMember, 2, 1, 30 * time.Second, 2640 * time.Millisecond},
-		"rolling reboot": {rebootMember, 1, 8, 0, 1010 * time.Millisecond},
+		"one reboots":    {rebootMember, 1, 1, 0, 770 * time.Millisecond, true},
+		"two reboot":     {rebootMember, 2, 1, 0, 2570 * time.Millisecond, false},
+		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, 2500 * time.Millisecond, false},
+		"two pause":      {pauseMember, 2, 1, 30 * time.Second, 2640 * time.Millisecond, false},
+		"rolling reboot": {rebootMember, 1, 8, 0, 1010 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -44,7 +48,12 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 				}
 				s.runFor(test.outage)
 				startedAt, batch := s.now, s.oracle.getCommittedCount()+1
-				isResumed := s.runUntil(test.timeout, func() bool {
+				timeout := test.timeout
+				if test.isQuorumLeft {
+					require.True(t, s.runUntil(timeout, func() bool { return s.oracle.getCommittedCount() >= batch }), "timeout=%s", timeout)
+					timeout += time.Duration(restart.CountReservedRounds(scenario.MemberCount))*s.getPeriod() - (s.now - startedAt)
+				}
+				isResumed := s.runUntil(timeout, func() bool {
 					return !slices.ContainsFunc(targets, func(m *member) bool { return !m.isVotingAt(batch) })
 				})
 				requireNoViolation(t, s)

@@ -239,7 +239,7 @@ func (service *Service) holdLease(ctx context.Context, session *remote.Session) 
 	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		service.signing, service.client.VoteLog = backend, grant.Log
 		service.isReplaced.Store(false)
-		engine.ResumeSigning(now, consensus.Lease{Probe: grant.Probe, Horizon: grant.Horizon, Logged: grant.Log.ListRequests(), LogState: grant.LogState, StartUnixMillis: grant.StartUnixMillis})
+		engine.ResumeSigning(now, consensus.Lease{Probe: grant.Probe, Horizon: grant.Horizon, Logged: grant.Log.ListRequests(), LogState: grant.LogState, Window: grant.Window, StartUnixMillis: grant.StartUnixMillis})
 		backend.SendCertificates(0)
 	})
 	if err := service.openLinks(); err != nil {

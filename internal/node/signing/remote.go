@@ -38,8 +38,9 @@ type Remote struct {
 	// isGrantOutdated is set, and renewGrant called, at the engine's request, or once a signer whose grant describes no vote log has a member set that admits self.
 	isGrantOutdated bool
 	renewGrant      func()
-	// logState is the latest that the signer has reported. It belongs to the session's reader.
+	// logState and window are the latest that the signer has reported. They belong to the session's reader.
 	logState restart.LogState
+	window   restart.Window
 	// handoverCount and sentProgress describe the signer once it has performed the calls so far.
 	handoverCount int
 	sentProgress  wire.Progress
@@ -58,7 +59,7 @@ func BeginLease(config Config, session *remote.Session, voteLog *signer.Summary,
 	return &Remote{
 		self: config.Self, logger: config.Logger, trust: config.Trust, engine: config.Engine, status: config.Status, seals: config.Seals,
 		syncTimer: config.SyncTimer, requestKeyReload: config.RequestKeyReload, voteLog: voteLog, session: session, renewGrant: renewGrant,
-		probeNonce: grant.Probe.Nonce, logState: grant.LogState, handoverCount: handoverCount, sentProgress: progress,
+		probeNonce: grant.Probe.Nonce, logState: grant.LogState, window: grant.Window, handoverCount: handoverCount, sentProgress: progress,
 	}, &grant, nil
 }
 
@@ -149,8 +150,8 @@ func (r *Remote) SendCertificates(fromRound uint64) {
 		fromRound = 0
 	}
 	for _, chain := range r.engine.Engine.ListChains(known.Batch, fromRound) {
-		r.session.AddChain(chain, func(reported wire.Progress, logState restart.LogState) {
-			r.handleLogState(logState, nil)
+		r.session.AddChain(chain, func(reported wire.Progress, logState restart.LogState, window restart.Window) {
+			r.handleLogState(logState, window, nil)
 			if reported.Batch < progress.Batch || reported.Round < progress.Round {
 				r.reportedProgress.Store(&reported)
 			} else {
@@ -175,10 +176,17 @@ func (r *Remote) sendNamedSet() {
 	}
 }
 
-func (r *Remote) handleLogState(state restart.LogState, err error) {
+func (r *Remote) handleLogState(state restart.LogState, window restart.Window, err error) {
 	if err != nil {
 		r.handleResult(err, nil)
-	} else if state != r.logState {
+		return
+	}
+	// The window goes first, because it extends the horizon that the new state allows.
+	if window != r.window {
+		r.window = window
+		r.handleResult(nil, func(engine *consensus.Engine, now consensus.Instant) { engine.SetSignerWindow(now, window) })
+	}
+	if state != r.logState {
 		r.logState = state
 		// A floor has advanced the log nonce.
 		r.session.BuildSummary(r.handleSummary)
@@ -207,7 +215,7 @@ func (r *Remote) handleSummary(summary signer.Summary, err error) {
 }
 
 func (r *Remote) sendUnlogged(request signer.UnloggedRequest) {
-	isForPeer := request.ProbeAnswer != nil || request.RoundReport != nil
+	isForPeer := request.ProbeAnswer != nil || request.RoundReport != nil && request.RoundReport.Nonce != 0 // The engine paces renewals.
 	if isForPeer {
 		if r.pendingProbeCount.Load() >= maxPendingProbeCount {
 			return

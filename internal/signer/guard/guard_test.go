@@ -23,11 +23,11 @@ import (
 // fixture is the guard of member 0 of four, with the keys of all.
 type fixture struct {
 	*Guard
-	t         *testing.T
-	network   *testnet.Network
-	files     [2]*signertest.File
-	marker    signertest.Marker
-	nonceFile signertest.File
+	t                     *testing.T
+	network               *testnet.Network
+	files                 [2]*signertest.File
+	marker                signertest.Marker
+	nonceFile, ballotFile signertest.File
 	// peerRecords holds the other members' records of this one. A missing record is empty.
 	peerRecords  map[protocol.MemberID]uint64
 	minSetNumber uint32
@@ -71,7 +71,7 @@ func (f *fixture) restartGuard(checkpoint []byte) {
 		Keyring: NewKeyring(trust, f.network.Keys[:1]), SyncHandovers: func() error { return nil }, Checkpoint: checkpoint,
 		ReadClocks: func() local.Instant { return f.instant },
 		OpenLog: func(options signer.Options) (*signer.Signer, error) {
-			options.Marker, options.MinSetNumber, options.NonceFile = &f.marker, f.minSetNumber, &f.nonceFile
+			options.Marker, options.MinSetNumber, options.NonceFile, options.BallotFile = &f.marker, f.minSetNumber, &f.nonceFile, &f.ballotFile
 			return signer.Open(f.network.Verifier.NetworkID, nil, [2]signer.File{f.files[0], f.files[1]}, options)
 		},
 	})

@@ -26,8 +26,6 @@ type restartState struct {
 	startedAt time.Duration
 	// roundEnteredAt is startedAt, or the later time at which a node's certificates last led to a new round.
 	roundEnteredAt time.Duration
-	// isHorizonPassedOn is set from a grant with a horizon until the next round. The new holder does not know how long the silence has lasted.
-	isHorizonPassedOn bool
 	// horizon is nil until a node has found one.
 	horizon *signer.Position
 	// receiptNonce is younger than every statement of an earlier process.
@@ -45,6 +43,7 @@ type Grant struct {
 	Horizon  *signer.Position
 	Log      signer.Summary
 	LogState restart.LogState
+	Window   restart.Window
 	// StartUnixMillis is the time of the guard's start or latest pause.
 	StartUnixMillis int64
 	// ReceiptNonce is what AddReceipt needs a receipt for, if the log is lost.
@@ -63,12 +62,10 @@ func drawUint64() uint64 { return binary.BigEndian.Uint64(new(drawHash())[:]) }
 func (g *Guard) ReadClocks() {
 	g.now = g.config.ReadClocks()
 	hasStepped, wasPaused := g.clock.ReadClocks(g.now), g.pauses.RecordIteration(g.now.Monotonic)
-	if hasStepped || wasPaused || g.restart.isHorizonPassedOn && g.isSilent() {
+	if hasStepped || wasPaused {
 		g.forgetHorizon()
 	}
 }
-
-func (g *Guard) isSilent() bool { return g.now.Monotonic > g.restart.roundEnteredAt+maxGrantSilence }
 
 // HandleLostContact makes the guard confirm its log again. Its node has been cut off or paused, although some peer may have relayed rounds.
 func (g *Guard) HandleLostContact() {
@@ -85,24 +82,24 @@ func (g *Guard) forgetHorizon() {
 func (g *Guard) noteNewRound(previous signer.Position) {
 	if g.state.GetPosition() != previous {
 		g.ReadClocks()
-		g.restart.roundEnteredAt, g.restart.isHorizonPassedOn = g.now.Monotonic, false
+		g.restart.roundEnteredAt = g.now.Monotonic
 	}
 }
 
 // BeginLease returns the grant of a new holder, or of one that has been paused or has lost contact.
 func (g *Guard) BeginLease() (Grant, error) {
-	if g.ReadClocks(); g.isSilent() {
+	if g.ReadClocks(); g.now.Monotonic > g.restart.roundEnteredAt+maxGrantSilence {
 		g.forgetHorizon()
 	}
 	if err := g.openLogOnceAdmitted(); err != nil {
 		return Grant{}, err
 	}
-	g.restart.probe.Nonce, g.restart.isNonceGranted, g.restart.isHorizonPassedOn = drawUint64(), true, g.restart.horizon != nil
+	g.restart.probe.Nonce, g.restart.isNonceGranted = drawUint64(), true
 	if g.restart.horizon == nil {
 		// The lower id has precedence, so of two voting signers the one that began its recovery later halts.
 		g.restart.probe.ProcessID = uint64(g.now.GetUnixMillis())<<randomIDBitCount | drawUint64()>>(64-randomIDBitCount)
 	}
-	grant := Grant{Probe: g.restart.probe, Log: g.BuildSummary(), LogState: g.GetLogState(), ReceiptNonce: g.restart.receiptNonce}
+	grant := Grant{Probe: g.restart.probe, Log: g.BuildSummary(), LogState: g.GetLogState(), Window: g.GetWindow(), ReceiptNonce: g.restart.receiptNonce}
 	grant.StartUnixMillis = g.now.ConvertToUnixMillis(g.restart.startedAt)
 	// A node that inherits the horizon does not wait for the answers to a probe.
 	if g.now.Monotonic >= g.restart.startedAt+restart.ProbeDelay {

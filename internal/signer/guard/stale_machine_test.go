@@ -125,25 +125,6 @@ func TestQueryReportIsNoWitness(t *testing.T) {
 	require.Equal(t, restart.LogUnconfirmed, f.GetLogState())
 }
 
-// The peers defer another signer for restart.SilenceLimit in all, however often the lease passes.
-func TestLateGrantDoesNotProlongSilence(t *testing.T) {
-	for hasRound, expected := range map[bool]error{true: nil, false: ErrNoHorizon} {
-		f := startVoting(t)
-		for second := range restart.SilenceLimit / time.Second {
-			f.advanceClocks(time.Second)
-			if f.ReadClocks(); second == 5 {
-				grant, err := f.BeginLease()
-				require.NoError(t, err)
-				require.NotNil(t, grant.Horizon)
-			}
-			if second == 5 && hasRound {
-				f.endRound(protocol.TypeSkip, nil)
-			}
-		}
-		f.requireResult(expected, f.buildAsked(protocol.TypeSkip, nil))
-	}
-}
-
 func TestRelayedRoundsDoNotOutlastLostContact(t *testing.T) {
 	f := startVoting(t)
 	f.HandleLostContact()

@@ -19,53 +19,75 @@ func (g *Guard) GetLogState() restart.LogState {
 	return g.restart.fence.GetLogState()
 }
 
-// checkWitnesses returns nil if request cannot contradict a statement that the log lacks.
+// GetWindow returns the rounds that the reports have reserved.
+func (g *Guard) GetWindow() (window restart.Window) {
+	if g.log != nil {
+		window = g.restart.fence.GetWindow()
+	}
+	return window
+}
+
+// checkWitnesses returns nil if request cannot contradict a statement that the log lacks, or that another signer may sign.
 func (g *Guard) checkWitnesses(request *signer.Request) error {
 	switch state := g.GetLogState(); {
 	case state == restart.LogUnconfirmed:
 		return fmt.Errorf("%w: the vote log is unconfirmed, and needs round reports", ErrNoHorizon)
 	case state == restart.LogWitnessed && !g.restart.fence.PermitsStatement(request.Statement.Type, request.Position):
 		return fmt.Errorf("%w: position=%s, expected a later round with an unconfirmed vote log", signer.ErrStale, request.Position)
+	case !g.restart.fence.HasReservationFor(request.Statement.Type, request.Position):
+		return fmt.Errorf("%w: position=%s, expected at most lastReserved=%s", ErrRefused, request.Position, g.GetWindow().LastReserved)
 	}
 	return nil
 }
 
-// AddRoundReport counts report while the log is not confirmed.
+// AddRoundReport counts the reservation in report, and its reply while the log is not confirmed.
 func (g *Guard) AddRoundReport(report *protocol.RoundReport) error {
-	if err := g.checkSigningAllowed(); err != nil || g.GetLogState() == restart.LogConfirmed {
+	if err := g.checkSigningAllowed(); err != nil {
 		return err
 	}
-	// A report for an earlier grant may still be in flight, and is only refused. After a pause the node needs another grant.
-	if report.Nonce != g.restart.probe.Nonce && !g.restart.isNonceGranted {
-		return fmt.Errorf("%w: report nonce=%d, expected %d since its latest pause", ErrNoHorizon, report.Nonce, g.restart.probe.Nonce)
-	}
 	s, fence := g.state, g.restart.fence
-	if err := g.checkRound(report.MemberSetHash, max(report.Round, s.Round), 0); err != nil {
+	isReply, round := report.Nonce != 0 && g.GetLogState() != restart.LogConfirmed, s.Round
+	isRequested := report.Requester == g.self && signer.AreNoncesRelated(report.LogNonce, g.log.GetLogNonce())
+	if isReply {
+		// A report for an earlier grant may still be in flight, and is only refused. After a pause the node needs another grant.
+		if report.Nonce != g.restart.probe.Nonce && !g.restart.isNonceGranted {
+			return fmt.Errorf("%w: report nonce=%d, expected %d since its latest pause", ErrNoHorizon, report.Nonce, g.restart.probe.Nonce)
+		}
+		round, isRequested = max(report.Round, round), isRequested && report.Nonce == g.restart.probe.Nonce && report.LogNonce == g.log.GetLogNonce()
+	}
+	if err := g.checkRound(report.MemberSetHash, round, 0); err != nil {
 		return err
 	}
 	index, isMember := s.Verifier.MemberSet.FindIndex(report.Member)
-	isRequested := report.Requester == g.self && report.Nonce == g.restart.probe.Nonce && report.LogNonce == g.log.GetLogNonce()
 	if !isMember || report.Member == g.self || !isRequested || !s.Verifier.VerifyIdentitySignature(index, report.BuildMessage(s.Verifier.NetworkID), report.Signature) {
 		return fmt.Errorf("%w: expected a round report that another member has signed for nonce %d and this vote log", ErrRefused, g.restart.probe.Nonce)
 	}
-	fence.AddReply(report.Member, restart.Reply{Round: report.Round, IsMatch: g.log.AcceptsRecord(report.Record), IsWitness: report.IsFencing})
+	if !isReply {
+		fence.AddReservation(report.Member, report.Reservation)
+		return nil
+	}
+	fence.AddReply(report.Member, restart.Reply{Round: report.Round, IsMatch: g.log.AcceptsRecord(report.Record), IsWitness: report.IsFencing, Reservation: report.Reservation})
 	fence.UpdateConfirmation()
 	if !fence.HasHorizon() && fence.HasWitnesses() {
-		fence.TakeHorizon()
+		fence.TakeWitnessedHorizon()
 	}
 	return nil
 }
 
-// buildRoundReport returns the guard's version of asked, once the requester's log nonce has had its effect on the durable record.
+// buildRoundReport returns the guard's version of asked, once the requester's log nonce and ballot have had their effect on the durable record.
+// The reserved rounds are those of the node, which the requester limits.
 func (g *Guard) buildRoundReport(memberSetHash protocol.Hash, asked *protocol.RoundReport) (*protocol.RoundReport, error) {
-	record, isSynced := g.log.GetNonceRecords().GetSyncedRecord(asked.Requester)
-	outcome := restart.Presentation{LogNonce: asked.LogNonce, Kind: restart.GetRequestKind(asked.IsFencing)}.UpdateRecord(record)
-	if !isSynced || outcome.IsChanged || asked.LogNonce < signer.MinLogNonce {
+	record, ballots, isSynced := g.log.GetNonceRecords().GetSyncedRecord(asked.Requester)
+	reservation := asked.Reservation
+	outcome := restart.Presentation{LogNonce: asked.LogNonce, Kind: restart.GetRequestKind(asked.IsFencing), Ballot: reservation.Ballot}.ComputeOutcome(record, ballots)
+	if !isSynced || outcome.IsChanged || outcome.IsRejected || asked.LogNonce < signer.MinLogNonce {
 		return nil, fmt.Errorf("%w: the record of member %d does not reflect its request", signer.ErrStale, asked.Requester)
 	}
+	// A later ballot of the requester needs the rivals' rounds as of its own request.
+	_, reservation.RivalBallot = ballots.GetValues(asked.LogNonce)
 	return &protocol.RoundReport{
 		MemberSetHash: memberSetHash, Member: g.self, Requester: asked.Requester, Nonce: asked.Nonce, Round: g.state.Round,
-		LogNonce: asked.LogNonce, Record: record, IsFencing: asked.IsFencing,
+		LogNonce: asked.LogNonce, Record: record, IsFencing: asked.IsFencing, Reservation: reservation,
 	}, g.checkRound(memberSetHash, g.state.Round, 0)
 }
 

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -24,11 +25,11 @@ func (f *fixture) takeSnapshot() (restore func()) {
 	}
 }
 
-// buildReport returns the response of member to the guard's fencing request.
+// buildReport returns the response of member to the guard's fencing request. Its reservation limits nothing, so that the other rules decide.
 func (f *fixture) buildReport(member protocol.MemberID, round uint64) *protocol.RoundReport {
 	report := &protocol.RoundReport{
 		MemberSetHash: f.state.Verifier.MemberSetHash, Member: member, Requester: f.self, Nonce: f.restart.probe.Nonce, Round: round,
-		LogNonce: f.log.GetLogNonce(), Record: f.presentNonce(restart.KindRequest, member), IsFencing: true,
+		LogNonce: f.log.GetLogNonce(), Record: f.presentNonce(restart.KindRequest, member), IsFencing: true, Reservation: protocol.Reservation{Ballot: 1, LastRound: math.MaxUint32},
 	}
 	report.Signature = f.network.Keys[member].SignIdentity(report.BuildMessage(f.state.Verifier.NetworkID))
 	return report
@@ -231,6 +232,7 @@ func TestMatchesConfirmLogOnlyAcrossLaterHandover(t *testing.T) {
 		f := startFixture(t)
 		f.advanceClocks(test.delay - time.Hour)
 		f.takeSnapshot()()
+		f.log.SetBallot(1, signer.Position{})
 		require.NoError(t, f.log.RecordHorizon(signer.Position{Round: test.floorRound}))
 		f.restartGuard(nil)
 		require.True(t, f.addReports(1, 2))

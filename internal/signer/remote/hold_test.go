@@ -31,7 +31,7 @@ func restartWithCommitVote(t *testing.T, lead time.Duration) (s *server, vote pr
 		require.NoError(t, signer.InitializeLog(file, signer.Options{}))
 	}
 	openLog := func(options signer.Options) (*signer.Signer, error) {
-		options.Marker, options.NonceFile = new(signertest.Marker), signertest.NewFile(nil)
+		options.Marker, options.NonceFile, options.BallotFile = new(signertest.Marker), signertest.NewFile(nil), signertest.NewFile(nil)
 		require.NoError(t, signer.InitializeMarker(options.Marker))
 		return signer.Open(network.Verifier.NetworkID, network.Keys[0], files, options)
 	}

@@ -119,6 +119,11 @@ func transcodeProgress(c *codec.Codec, progress *wire.Progress) {
 	c.Uint64(&progress.Batch)
 }
 
+func transcodeWindow(c *codec.Codec, window *restart.Window) {
+	window.RivalHorizon.TranscodeFields(c)
+	window.LastReserved.TranscodeFields(c)
+}
+
 // transcodeRequired transcodes a value that is always present.
 func transcodeRequired[T any, P codec.Pointer[T]](c *codec.Codec, field **T) {
 	if c.IsDecoding() {
@@ -302,6 +307,7 @@ type response struct {
 	unlogged   signer.UnloggedResult
 	probeReply *wire.ProbeReply
 	logState   restart.LogState
+	window     restart.Window
 	outcomes   []restart.Outcome
 	// pageVersion is 0 if there is no further page.
 	pageVersion     uint64
@@ -347,12 +353,14 @@ func (r *response) Transcode(c *codec.Codec) {
 		r.grant.Log.Transcode(c)
 		c.Int64(&r.grant.StartUnixMillis)
 		c.Uint8((*uint8)(&r.grant.LogState))
+		transcodeWindow(c, &r.grant.Window)
 		r.grant.ReceiptNonce.Transcode(c)
 		transcodeProgress(c, &r.progress)
 		c.Uint32(&r.setNumber)
-	case methodAddChain:
+	case methodAddChain, methodAddRoundReport:
 		transcodeProgress(c, &r.progress)
 		c.Uint8((*uint8)(&r.logState))
+		transcodeWindow(c, &r.window)
 	case methodRecordNonces:
 		codec.Slice(c, &r.outcomes, restart.MaxBatchSize)
 	case methodSetHorizon, methodAddReceipt, methodBuildSummary:
@@ -372,8 +380,6 @@ func (r *response) Transcode(c *codec.Codec) {
 	case methodSignRoundReport:
 		transcodeRequired(c, &r.unlogged.RoundReport)
 		r.unlogged.Signature.Transcode(c)
-	case methodAddRoundReport:
-		c.Uint8((*uint8)(&r.logState))
 	}
 }
 

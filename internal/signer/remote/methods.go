@@ -160,7 +160,7 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 		err = g.AddHandover(call.handover)
 	case methodAddChain:
 		err = g.AddChain(call.chain)
-		result.progress, result.logState = g.GetProgress(), g.GetLogState()
+		result.progress, result.logState, result.window = g.GetProgress(), g.GetLogState(), g.GetWindow()
 	case methodAddNamedSet:
 		err = g.AddNamedSet(call.memberSet)
 	case methodSetHorizon:
@@ -190,7 +190,7 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 		result.unlogged, err = g.SignUnlogged(signer.UnloggedRequest{MemberSetHash: call.report.MemberSetHash, RoundReport: &call.report})
 	case methodAddRoundReport:
 		err = g.AddRoundReport(&call.report)
-		result.logState = g.GetLogState()
+		result.progress, result.logState, result.window = g.GetProgress(), g.GetLogState(), g.GetWindow()
 	case methodAddProbeReply:
 		err = g.AddProbeReply(call.probeReply)
 	}

@@ -203,12 +203,12 @@ func (p *process) listKeys() []keyDescription {
 }
 
 func (p *process) openLog(options signer.Options) (*signer.Signer, error) {
-	nonceFile, err := signer.OpenNonceFile(p.config.VoteLogFile)
+	closeRecordFiles, err := options.OpenRecordFiles(p.config.VoteLogFile)
 	if err != nil {
 		return nil, err
 	}
-	options.MinSetNumber, options.NonceFile = p.minSetNumber, nonceFile
-	p.closers = append(p.closers, nonceFile.Close, options.AttachMarkerFile(p.config.VoteLogFile, p.Logger))
+	options.MinSetNumber = p.minSetNumber
+	p.closers = append(p.closers, closeRecordFiles, options.AttachMarkerFile(p.config.VoteLogFile, p.Logger))
 	log, err := signer.Open(p.trust.GetLatestVerifier().NetworkID, nil, p.copies, options)
 	if err != nil {
 		return nil, signer.DescribeLogError(err, p.config.GetVoteLogPaths())

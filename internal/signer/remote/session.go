@@ -180,10 +180,10 @@ func (session *Session) AddHandover(handover *protocol.Handover) {
 }
 
 // AddChain calls [guard.Guard.AddChain]. handle, which may be nil, gets the signer's progress if chain is valid.
-func (session *Session) AddChain(chain *wire.Chain, handle func(wire.Progress, restart.LogState)) {
+func (session *Session) AddChain(chain *wire.Chain, handle func(wire.Progress, restart.LogState, restart.Window)) {
 	session.startCall(&request{method: methodAddChain, chain: chain}, func(result *response, err error) {
 		if err == nil && handle != nil {
-			handle(result.progress, result.logState)
+			handle(result.progress, result.logState, result.window)
 		}
 	})
 }
@@ -209,9 +209,9 @@ func (session *Session) BuildSummary(handle func(signer.Summary, error)) {
 	session.startCall(&request{method: methodBuildSummary}, func(result *response, err error) { handle(result.log, err) })
 }
 
-// AddRoundReport calls [guard.Guard.AddRoundReport]. handle gets the state of the log after it.
-func (session *Session) AddRoundReport(report *protocol.RoundReport, handle func(restart.LogState, error)) {
-	session.startCall(&request{method: methodAddRoundReport, report: *report}, func(result *response, err error) { handle(result.logState, err) })
+// AddRoundReport calls [guard.Guard.AddRoundReport]. handle gets the state of the log and the window after it.
+func (session *Session) AddRoundReport(report *protocol.RoundReport, handle func(restart.LogState, restart.Window, error)) {
+	session.startCall(&request{method: methodAddRoundReport, report: *report}, func(result *response, err error) { handle(result.logState, result.window, err) })
 }
 
 // AddNamedSet calls [guard.Guard.AddNamedSet].

@@ -43,7 +43,7 @@ func MoveToSigner(nodeConfigFile, directory, address string) error {
 	if err := errors.Join(loadErr, readErr, addressErr, os.MkdirAll(filepath.Join(directory, config.DataDirectoryName), 0o700)); err != nil {
 		return err
 	}
-	for _, name := range []string{signer.SentinelFileName, signer.NonceFileName} {
+	for _, name := range []string{signer.SentinelFileName, signer.NonceFileName, signer.BallotFileName} {
 		err := os.Rename(filepath.Join(filepath.Dir(node.VoteLogFile), name), filepath.Join(directory, name))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/wire"
+)
+
+// twoSites is a cluster whose member 0 runs on a first and a second machine. Each faulty member runs a process on either side.
+type twoSites struct {
+	*Simulation
+	first, second *process
+	// movable holds the honest members that make the first side a quorum. The other honest members stay on the second side.
+	movable []*member
+}
+
+// startSecondMachine leaves the first machine with only the faulty members, and starts the second without a marker.
+func startSecondMachine(t *testing.T, memberCount, faultyCount int, prepareSplit func(*Simulation)) twoSites {
+	s := startHealthyCluster(t, 1, memberCount)
+	prepareSplit(s)
+	for _, m := range s.members {
+		m.processes[0].side = 2
+	}
+	for _, m := range s.members[memberCount-faultyCount:] {
+		twin := m.disk.cloneContent()
+		twin.marker, m.isAtRisk = m.disk.marker, true
+		m.processes[0].side = 1
+		m.startProcessOnSide(twin, 2)
+	}
+	target := s.members[0]
+	first := target.processes[0]
+	first.side, target.isAtRisk, target.isDuplicated = 1, true, true
+	second := target.startProcessOnSide(target.disk.cloneContent(), 2)
+	s.refreshAllLinks(0)
+	return twoSites{s, first, second, s.members[1 : 1+faultyCount]}
+}
+
+func (s twoSites) moveToFirstSide() {
+	for _, m := range s.movable {
+		m.processes[0].side = 1
+	}
+	s.refreshAllLinks(0)
+}
+
+// The faulty members keep answering the first machine, so it never notices a silence. Then each side has a quorum.
+func TestFirstMachineStopsBehindPartition(t *testing.T) {
+	for _, memberCount := range []int{4, 7, 10} {
+		for _, isPeerRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("memberCount=%d,isPeerRestarted=%t", memberCount, isPeerRestarted), func(t *testing.T) {
+				s := startSecondMachine(t, memberCount, protocol.ComputeFaultLimit(memberCount), func(*Simulation) {})
+				require.True(t, s.runUntil(20*time.Second, func() bool { return s.second.status.State == consensus.StateVoting }), s.describeMembers())
+				s.runFor(2 * restart.SilenceLimit)
+				require.Equal(t, restart.LogConfirmed, s.first.engine.GetLogState())
+				for _, m := range s.movable {
+					if isPeerRestarted {
+						m.killProcesses(false)
+						m.startProcessOnSide(m.disk, 1)
+					}
+				}
+				s.moveToFirstSide()
+				batch := s.oracle.getCommittedCount()
+				s.runFor(3 * restart.SilenceLimit)
+				requireNoViolation(t, s.Simulation)
+				require.Greater(t, s.second.status.Batch, batch+progressBatchCount, s.describeMembers())
+				require.LessOrEqual(t, s.first.status.Batch, batch+1)
+			})
+		}
+	}
+}
+
+// The first machine can still sign in the rounds that its peers have reserved for it, as soon as some member relays their certificates.
+func TestSecondMachineWaitsForRoundsOfFirst(t *testing.T) {
+	var renewedRounds [31]uint64
+	s := startSecondMachine(t, len(renewedRounds), 0, func(s *Simulation) {
+		s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+			if renewal, isRenewal := message.Body.(*wire.ReservationRenewal); isRenewal && to == 0 && len(s.members[0].processes) == 1 {
+				renewedRounds[from] = renewal.Reservation.LastRound
+			}
+			return false
+		}})
+		s.runFor(5 * time.Second)
+	})
+	s.network.onSend = func(sender *process, message *wire.Message, _, _ int) {
+		vote, isVote := message.Body.(*wire.Vote)
+		if lastRound := slices.Max(renewedRounds[:]); isVote && sender == s.second && vote.Statement.Type != protocol.TypeAbstain &&
+			vote.Statement.Round <= lastRound && !slices.Contains(sender.observed.restored, vote.Statement) {
+			s.reportViolation(PropertyHorizon, "the second machine signed a %s, expected a round above lastRound=%d", vote.Statement, lastRound)
+		}
+	}
+	s.runFor(6 * time.Second)
+	requireNoViolation(t, s.Simulation)
+	require.Equal(t, consensus.StateVoting, s.second.status.State)
+}

@@ -1,0 +1,240 @@
+package restart
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+)
+
+// This model searches all runs in which three logs of one member run at once. A violation is a round in which two of them may sign.
+// It drives Presentation.ComputeOutcome, Registrar.ReserveRounds and Fence. It has no clock, link or order among peers: each honest peer votes, restarts,
+// and handles any log's query or fencing request with any ballot, in any order. A log may count any reply that it was ever sent, and a faulty peer sends the best.
+//
+// Peers do not interact. So the search finds the combinations of replies that one honest peer can send, and then gives each combination to any number of peers.
+// It assumes that a restarted peer is at least in the round of its latest vote, and covers one member set.
+
+const maxModelBallot = 3
+
+func getMaxVotedRound() uint64 { return uint64(2 + 2*countFlag(*hasLargeModels)) }
+
+// The mutations each remove one rule.
+const (
+	mutationNoRivalRound      = "a witness omits the rounds of rivals"
+	mutationNoRivalBallot     = "a reservation omits the ballot of rivals"
+	mutationVolatileBallots   = "a restart loses the ballots"
+	mutationNoEarlierRounds   = "a restart loses the reserved rounds"
+	mutationFurtherFaultyPeer = "2q-n peers lie"
+)
+
+var modelNonces = [3]uint64{1 << 32, 2 << 32, 3 << 32}
+
+// usableReplies holds a witness's reply and a reservation for each of two logs. Those that would not help it to sign in the round are zero.
+type usableReplies [2]struct{ witness, reservation Reply }
+
+// getClass has a bit for each reply that is not zero.
+func (replies *usableReplies) getClass() (class int) {
+	for _, log := range replies {
+		class = class<<2 | countFlag(log.witness != Reply{})<<1 | countFlag(log.reservation != Reply{})
+	}
+	return class
+}
+
+type reservingPeer struct {
+	ballots, reservedRounds      signer.LogMaximum
+	votedRound, earlierLastRound uint64
+}
+
+// reservationSearch looks for a run in which the first two logs, with the given ballots, may both sign in round. Ballot 0 needs no witnesses.
+type reservationSearch struct {
+	state    *safety.State
+	mutation string
+	round    uint64
+	ballots  [2]uint64
+	// usable caches isUsable.
+	usable map[[2]Reply]bool
+}
+
+// buildBestReply returns the reply that helps a log with ballot most.
+func (c *reservationSearch) buildBestReply(ballot uint64) Reply {
+	return Reply{Round: 1, IsWitness: true, Reservation: protocol.Reservation{Ballot: ballot, LastRound: c.round}}
+}
+
+// maySign reports whether a log may sign a skip vote, which has the weakest condition. Each reply is that of another member, and zero ones are missing.
+func (c *reservationSearch) maySign(ballot uint64, witnesses, reservations []Reply) bool {
+	fence, position := NewFence(c.state, &fakeLog{hasMarker: ballot == 0}, 0), signer.Position{Round: c.round}
+	if c.state.Round = 1; ballot != 0 {
+		for index, reply := range witnesses {
+			if reply != (Reply{}) {
+				reply.LastRound, c.state.Round = 0, max(c.state.Round, reply.Round)
+				fence.AddReply(protocol.MemberID(index+1), reply)
+			}
+		}
+		if !fence.HasWitnesses() {
+			return false
+		}
+		if fence.TakeWitnessedHorizon(); fence.reservations.ballot != ballot || !fence.PermitsStatement(protocol.TypeSkip, position) {
+			return false
+		}
+	}
+	for index, reply := range reservations {
+		fence.AddReservation(protocol.MemberID(index+1), reply.Reservation)
+	}
+	return fence.HasReservationFor(protocol.TypeSkip, position)
+}
+
+// isUsable reports whether a log that needs reply may sign, if all other replies are the best.
+func (c *reservationSearch) isUsable(ballot uint64, reply Reply, isWitness bool) bool {
+	key := [2]Reply{reply, {Round: ballot, IsWitness: isWitness}}
+	if _, isCached := c.usable[key]; !isCached {
+		var witnesses, reservations []Reply
+		for range c.state.Verifier.QuorumSize {
+			witnesses, reservations = append(witnesses, c.buildBestReply(ballot)), append(reservations, c.buildBestReply(ballot))
+		}
+		if reservations = reservations[1:]; isWitness {
+			witnesses[0] = reply
+		} else {
+			reservations[0] = reply
+		}
+		c.usable[key] = c.maySign(ballot, witnesses, reservations)
+	}
+	return c.usable[key]
+}
+
+func (c *reservationSearch) computeLastRound(votedRound uint64) uint64 {
+	return ComputeLastReservedRound(c.state.Trust, 0, signer.Position{Round: votedRound})
+}
+
+// handleRequest returns the reply of peer to a query, or to a fencing request if ballot is not 0.
+func (c *reservationSearch) handleRequest(peer *reservingPeer, logNonce, ballot uint64) Reply {
+	outcome := Presentation{LogNonce: logNonce, Kind: GetRequestKind(ballot != 0), Ballot: ballot}.ComputeOutcome(signer.RecordUnknown, peer.ballots)
+	registrar := NewRegistrar(nil)
+	entry := registrar.getRegistration(0)
+	entry.ballots, entry.reservedRounds = outcome.Ballots, peer.reservedRounds
+	registrar.SetEarlierReservations(peer.earlierLastRound)
+	reply := Reply{Round: peer.votedRound, IsWitness: ballot != 0 && !outcome.IsRejected, Reservation: registrar.ReserveRounds(0, logNonce, c.computeLastRound(peer.votedRound))}
+	peer.ballots, peer.reservedRounds = outcome.Ballots, entry.reservedRounds
+	reply.RivalRound *= uint64(countFlag(c.mutation != mutationNoRivalRound))
+	reply.RivalBallot *= uint64(countFlag(c.mutation != mutationNoRivalBallot))
+	return reply
+}
+
+// listPeerReplies returns an example of each class of replies that an honest peer can send.
+func (c *reservationSearch) listPeerReplies() (examples []usableReplies, stateCount int) {
+	type key struct {
+		reservingPeer
+		class int
+	}
+	type node struct {
+		reservingPeer
+		replies usableReplies
+	}
+	visited, nodes, isListed := make(map[key]bool), []node(nil), make(map[int]bool)
+	visit := func(next node) {
+		class := next.replies.getClass()
+		if !visited[key{next.reservingPeer, class}] {
+			visited[key{next.reservingPeer, class}], nodes = true, append(nodes, next)
+		}
+		if !isListed[class] {
+			isListed[class], examples = true, append(examples, next.replies)
+		}
+	}
+	for visit(node{reservingPeer: reservingPeer{votedRound: 1}}); stateCount < len(nodes); stateCount++ {
+		current := nodes[stateCount]
+		if next := current; next.votedRound < getMaxVotedRound() {
+			next.votedRound++
+			visit(next)
+		}
+		restarted := current
+		restarted.reservedRounds, restarted.earlierLastRound = signer.LogMaximum{}, c.computeLastRound(current.votedRound)*uint64(countFlag(c.mutation != mutationNoEarlierRounds))
+		if c.mutation == mutationVolatileBallots {
+			restarted.ballots = signer.LogMaximum{}
+		}
+		visit(restarted)
+		for index, logNonce := range modelNonces {
+			for ballot := range uint64(maxModelBallot + 1) {
+				next := current
+				reply := c.handleRequest(&next.reservingPeer, logNonce, ballot)
+				if index < len(c.ballots) && reply.IsWitness && c.isUsable(c.ballots[index], reply, true) {
+					next.replies[index].witness = reply
+				}
+				if index < len(c.ballots) && c.isUsable(c.ballots[index], reply, false) {
+					next.replies[index].reservation = reply
+				}
+				visit(next)
+			}
+		}
+	}
+	return examples, stateCount
+}
+
+// extendPeers reports whether both logs may sign with peers, and with further ones from examples up to the member count.
+func (c *reservationSearch) extendPeers(peers, examples []usableReplies) bool {
+	if len(peers)+1 < c.state.Verifier.GetMemberCount() {
+		for index, example := range examples {
+			if c.extendPeers(append(peers, example), examples[index:]) {
+				return true
+			}
+		}
+		return false
+	}
+	for index, ballot := range c.ballots {
+		var witnesses, reservations []Reply
+		for _, peer := range peers {
+			witnesses, reservations = append(witnesses, peer[index].witness), append(reservations, peer[index].reservation)
+		}
+		if !c.maySign(ballot, witnesses, reservations) {
+			return false
+		}
+	}
+	return true
+}
+
+// findSharedRound describes a round in which two logs may sign, or returns "".
+func findSharedRound(memberCount int, mutation string) (counterexample string, stateCount int) {
+	state := newGenesisFence(memberCount, new(fakeLog)).state
+	faultyCount := 2*state.Verifier.QuorumSize - memberCount - 1 + countFlag(mutation == mutationFurtherFaultyPeer)
+	for round := range getMaxVotedRound() + CountReservedRounds(memberCount) + 1 {
+		for first := range uint64(maxModelBallot + 1) {
+			for second := max(first, 1); second <= maxModelBallot; second++ {
+				c := &reservationSearch{state: state, mutation: mutation, round: round + 1, ballots: [2]uint64{first, second}, usable: make(map[[2]Reply]bool)}
+				faulty := make([]usableReplies, faultyCount)
+				for peer := range faulty {
+					for index, ballot := range c.ballots {
+						faulty[peer][index].witness, faulty[peer][index].reservation = c.buildBestReply(ballot), c.buildBestReply(ballot)
+					}
+				}
+				examples, peerStateCount := c.listPeerReplies()
+				if stateCount += peerStateCount; c.extendPeers(faulty, examples) {
+					return fmt.Sprintf("memberCount=%d round=%d ballots=%v", memberCount, c.round, c.ballots), stateCount
+				}
+			}
+		}
+	}
+	return "", stateCount
+}
+
+func TestModelReservesNoRoundForTwoLogs(t *testing.T) {
+	t.Parallel()
+	memberCounts := []int{4}
+	if *hasLargeModels {
+		memberCounts = []int{4, 5, 6, 7, 8, 9, 10}
+	}
+	for _, memberCount := range memberCounts {
+		counterexample, stateCount := findSharedRound(memberCount, "")
+		require.Empty(t, counterexample)
+		t.Logf("memberCount=%d stateCount=%d", memberCount, stateCount)
+	}
+}
+
+func TestModelFindsSharedRoundWithoutEachRule(t *testing.T) {
+	t.Parallel()
+	for _, mutation := range []string{mutationNoRivalRound, mutationNoRivalBallot, mutationVolatileBallots, mutationNoEarlierRounds, mutationFurtherFaultyPeer} {
+		counterexample, _ := findSharedRound(4, mutation)
+		require.NotEmpty(t, counterexample, "mutation=%q", mutation)
+	}
+}

@@ -1,0 +1,105 @@
+package guard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/signer"
+)
+
+// addReservations gives the guard a report of each member with reservation. A renewal has no nonce.
+func (f *fixture) addReservations(isRenewal bool, reservation protocol.Reservation, members ...protocol.MemberID) {
+	for _, member := range members {
+		report := f.buildReport(member, f.state.Round)
+		if report.Reservation = reservation; isRenewal {
+			report.Nonce = 0
+		}
+		report.Signature = f.network.Keys[member].SignIdentity(report.BuildMessage(f.state.Verifier.NetworkID))
+		require.NoError(f.t, f.AddRoundReport(report))
+	}
+}
+
+// The node relays rounds, takes new grants and reports no loss of contact. Member 3 lies, and member 2 has become another signer's witness.
+func TestGuardSignsOnlyInReservedRounds(t *testing.T) {
+	f := startFixture(t)
+	f.addReservations(false, protocol.Reservation{LastRound: 3}, 2, 3)
+	require.NoError(t, f.setHorizon(0))
+	f.addReservations(true, protocol.Reservation{LastRound: 4}, 2, 3)
+	require.Equal(t, signer.Position{Round: 4}, f.GetWindow().LastReserved)
+	f.addReservations(true, protocol.Reservation{LastRound: 100}, 3)
+	f.addReservations(true, protocol.Reservation{LastRound: 100, RivalBallot: 1}, 2)
+	for f.endRound(protocol.TypeSkip, nil); f.state.Round < 20; f.endRound(protocol.TypeSkip, nil) {
+		f.advanceClocks(time.Second)
+		_, err := f.BeginLease()
+		require.NoError(t, err)
+		for _, asked := range []signer.Request{f.buildAsked(protocol.TypePrepare, f.buildHeader(1)), f.buildAsked(protocol.TypeSkip, nil)} {
+			if f.state.Round <= 4 {
+				f.requireResult(nil, asked)
+			} else {
+				f.requireResult(ErrRefused, asked)
+			}
+		}
+	}
+}
+
+func TestGuardCountsOnlySignedReservationsOfItsLog(t *testing.T) {
+	f := startFixture(t)
+	f.addReservations(false, protocol.Reservation{LastRound: 3}, 2, 3)
+	for _, member := range []protocol.MemberID{2, 3} {
+		report := f.buildReport(member, 1)
+		report.Nonce = 0
+		require.ErrorIs(t, f.AddRoundReport(report), ErrRefused)
+		report.LogNonce += 1 << 32
+		report.Signature = f.network.Keys[member].SignIdentity(report.BuildMessage(f.state.Verifier.NetworkID))
+		require.ErrorIs(t, f.AddRoundReport(report), ErrRefused)
+	}
+	require.Equal(t, signer.Position{Round: 3}, f.GetWindow().LastReserved)
+}
+
+// A faulty witness can claim any round, but adds no more than an honest one can.
+func TestSecondSignerWaitsForRivalRounds(t *testing.T) {
+	for claimedRound, horizonRound := range map[uint64]uint64{0: 2, 2: 3, 1000: 2 + restart.CountReservedRounds(4)} {
+		f := startFixture(t)
+		f.takeSnapshot()()
+		f.addReservations(false, protocol.Reservation{Ballot: 1, LastRound: 100}, 1, 2)
+		f.addReservations(false, protocol.Reservation{Ballot: 1, LastRound: 100, RivalRound: claimedRound}, 3)
+		for ; f.state.Round < horizonRound; f.endRound(protocol.TypeSkip, nil) {
+			f.requireResult(signer.ErrStale, f.buildAsked(protocol.TypeSkip, nil))
+			f.requireResult(nil, f.buildAsked(protocol.TypeAbstain, nil))
+		}
+		f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
+	}
+}
+
+// Another signer may have had witnesses of the outgoing set, whose records the next set need not hold.
+func TestHandoverKeepsConfirmationOnlyIfItsRoundIsReserved(t *testing.T) {
+	const handoverRound = 8
+	for lastRound, expected := range map[uint64]error{handoverRound: nil, handoverRound - 1: ErrNoHorizon} {
+		f := startFixture(t)
+		f.advanceClocks(-time.Hour)
+		f.restartGuard(nil)
+		f.addReservations(false, protocol.Reservation{LastRound: lastRound}, 2, 3)
+		require.NoError(t, f.setHorizon(0))
+		f.followHandover()
+		require.EqualValues(t, handoverRound+1, f.state.Round)
+		f.requireResult(expected, f.buildAsked(protocol.TypeSkip, nil))
+		require.Equal(t, expected == nil, f.log.GetConfirmedSet() == f.state.Verifier.MemberSetHash)
+	}
+}
+
+// At a long period, a healthy network has no round for longer than any limit on silence.
+func TestSignerKeepsHorizonThatItHasGranted(t *testing.T) {
+	f := startVoting(t)
+	grant, err := f.BeginLease()
+	require.NoError(t, err)
+	require.Equal(t, restart.LogConfirmed, grant.LogState)
+	for range 2 * restart.SilenceLimit / time.Second {
+		f.advanceClocks(time.Second)
+		f.ReadClocks()
+	}
+	f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
+}

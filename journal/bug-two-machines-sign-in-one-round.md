@@ -1,0 +1,45 @@
+# Two running machines of one member sign in the same round
+
+Found by three models testing failovers on real processes, in four ways.
+
+**How it showed.** A member's second machine or signer obtained witnesses and voted while the first still ran behind a partition. The first voted again after the heal.
+With `f` liars, two headers were certified for one batch, and the honest member was accused.
+
+**Cause.** Matches say only that no other machine has had witnesses so far. Everything after that rested on [timeouts](bug-disconnected-primary-keeps-signing.md), and each repair left another way around them:
+a match that was revoked within 8 s, rounds and replies from liars, a late grant, and an old certificate that a signer took for contact.
+
+**Fix.** [Reserved rounds](../docs/how-it-works.md#reserved-rounds), in `internal/restart/reservations.go`. No clock or link takes part. A remote signer counts signed reservations itself, so its node need not be honest.
+
+**Designs that failed on paper.**
+
+| Design | Counterexample or cost |
+| --- | --- |
+| A reservation is a match of the nonce record | The first machine restores its record by an announcement before it notices the second. Each then has `f` honest members and the liars. Only a total order of the takeovers prevents that. |
+| Ballots without the log's identity | Liars can make any restart send fencing requests. Its own higher ballot then ends its reservations, and a bare quorum stalls. |
+| Ballots from the wall clock, or a counter above all replies | One wrong clock, or one liar, locks the member out for good. A ballot now starts from the verified round, and a peer accepts none that is 1,024 rounds ahead. |
+| Reserving from the current round | A peer can lose that round with its power, and then understate what it has reserved. Its latest vote is durable. |
+| Witnesses withhold their votes for one round, as a signal | That round needs `q + 1` abstentions, so any liar could stop the chain. |
+| Peers refuse the first machine's votes | A lying collector aggregates them. |
+
+**What changed while building.**
+
+- A member whose round was not reserved abstained after 500 ms. When liars hastened the rounds of a slow network, that spoiled every long attempt (`sim.HastenedSkipCertificatesDoNotStopSlowNetwork`).
+  It now abstains only if its own reservations have run out too, so that two members who need each other's can continue.
+- A liar claimed to be a witness with ballot 0 before it was asked, and so voided the log's ballot (`sim.MoveSeeds`). Only the ballots of the current recovery count.
+- A stalled cluster took seconds for each reserved round. Members now abstain at once after an abstention certificate, up to the horizon of a member that they have witnessed, and send the abstention to those with a lost log.
+- The signer's timeout for a horizon that it had passed on is gone. At a period over 7 s it voided the open batch after every clean failover, as a further model found (`guard.SignerKeepsHorizonThatItHasGranted`).
+
+- The further frames changed every simulated run, and two tests that had passed with their seeds failed. A quorum that abruptly needs a disk with syncs of 1.4 s took 23 s once, because that member's abstentions delayed its skip votes.
+  It now abstains only after the time of two writes. `sim.StampLeadEndsSoonAfterAFault` had failed with 4 of 24 seeds before, and now counts roots instead of seconds.
+  A packet cap at half the need no longer missed its limit in 100 seeds, so `sim.OverloadCostsOnlyItsShare` has that case again. The need, and so the cap, has grown.
+
+**Tests.** `restart.ModelReservesNoRoundForTwoLogs` searches three logs, all orders of requests and restarts of peers, and finds each of its five mutations. It covers one member set.
+`sim.FirstMachineStopsBehindPartition` forks without the reservations or without the ballots. Also `sim.SecondMachineWaitsForRoundsOfFirst`, `restart.RevokedMatchReservesNoRoundOfSecondMachine`,
+`guard.GuardSignsOnlyInReservedRounds` and `guard.HandoverKeepsConfirmationOnlyIfItsRoundIsReserved`. The simulator no longer excuses a conflict between two processes of one member.
+
+**Cost.** Each member sends and receives up to 8 more frames in a round, or `n / 48` above 385 members. Each for a remote signer is signed.
+A member that starts without a marker waits until the rounds of its previous boot are over: at most 2 more rounds with up to 9 members, 5 with 30, and 43 with 300. After a longer outage it does not wait, unless a witness lies or has just started.
+After a power loss of all, those rounds end by abstentions, one after the other. A member that moves to a new machine with a rotation waits as long after the handover.
+If the others fall to a bare quorum during that wait, batches stop until one more returns.
+
+**What remains.** Both machines can abstain in any round, so the member counts among the [old disks](../docs/how-it-works.md#old-disks). So does a peer that has lost `votes.ballots`.
