@@ -49,4 +49,5 @@ With a third silent and a cap of 30%, two of ten seeds had **no batch in 30 s**.
 | Repeated power loss with a margin of 1 gave waits of 3 to 15 s | Not traced. `DeadLinkDelaysRebootedMember` would explain up to 12 s. |
 | 99 silent members served less than at be4ed232 | Not compared on the same machines. Steal alone has that effect in the simulator. |
 
+Four real gateways, three of them started ahead, followed the change from version 1 to version 2 with gateways, and served one stream and a valid proof.
 No run exists of a remote signer's full disk beside other faults, or of the switch under a real systemd.
