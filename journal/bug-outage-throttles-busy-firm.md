@@ -10,6 +10,4 @@ Found by models testing gateways under faults. The scenario `gateway-faults` had
 - **Not chosen:** ignoring undelivered runs while shards are prompt. A firm with a fast downlink would then never shrink the runs that void batches on the others' links.
 - **Test:** `stream.VoidBatchesWithPromptShardsSetNoLimit`, `stream.LateLeadersDoNotThrottleSoleBusyFirm`, `stream.SendWindowRecoversAfterOutageWithinFourRuns`.
 - **Cost:** if processors or disks void large batches whose shards were prompt, only the senders shrink them. `TestMostBatchesAreSealedIfLoadExceedsUplinks` still has 6 void batches of 40 and 199 kB a period.
-- **What remains:** gateways at their low priority get too little of a saturated processor, and then even empty batches take 700 ms and end void. With 12 members on 4 cores of a loaded host,
-  `gateway-faults` passed 4 of 4 runs each beside 0 and 4 busy loops, with a p99 of 7 to 25 s. Beside 8 it failed two of four, with a p99 of 31 and 45 s, and 81 and 89 void batches.
-  In the run with 25 s, the tail was one firm that lost its disk, got an old one and was then in both partitions.
+- **What remains:** [starved gateways](bug-low-priority-starves-gateway.md).

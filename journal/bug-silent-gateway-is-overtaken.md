@@ -11,7 +11,15 @@ Listed as a known issue without a fix. A model testing second gateways then show
   - After a takeover, one refused signature made a gateway take its own former record for that of a later gateway. Test: `GatewayIsNotSupersededByItsOwnTakeover`.
   - Peers kept three secondary records by process, so the restarts of one gateway displaced another's. They now keep one for each address. Test: `RestartsOfThirdSupersededGatewayKeepOrder`.
   - A superseded gateway of a5c6ce3f has only an active record on its disk, and restarted as the latest gateway. A start now asks the peers first. Test: `SupersededGatewayWithActiveRecordOnItsDiskKeepsItsRank`.
+  - A draining gateway lost its rank with its `identity`, and found no peer after a restart without `bootstrap_addresses`. The rank is now stored twice, and it asks its successor. Test: `DrainingGatewayKeepsItsRankWithoutIdentityOrBootstrapAddresses`.
+- **Faults of the first form of this fix,** found by a model testing it:
+  - A restart after a takeover knew no active record, and panicked at every start. Test: `GatewayRestartsAfterTakeoverFromCrashedSuccessor`.
+  - Only the abandoning directory knew of the abandonment, and nobody reported for the former address of a moved one, so later gateways waited without end. Both now sign a report for that address. Tests: `AbandonmentAndWaitOutlastDiskOfSuccessor`, `MovedDrainingGatewayKeepsItsRank`.
+  - Peers forgot the predecessor at the successor's second start, so one with an empty disk overtook it. They keep it until it has reported.
+  - A retired key could invent a predecessor of a running gateway. The renewal at a rotation now settles all earlier records. Test: `RecordsOfRetiredKeyStopNoGateway`.
+  - A waiting successor did not report its stop, and peers passed on a stop for only 32 batches. Tests: `CanceledFailoverNeedsNoOption`, `ReportOfStopOutlastsRestartsOfPeers`.
 - **Test:** `gateway.NoEntryOvertakesThoseOfUnreachableGateway`, `gateway.SuccessorWaitsForStoppedDrainingGateway`, `gateway.SigningOutageAcrossRotationKeepsOrder`, `gateway.RandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder`.
-  `SupersededGatewayWithFullDiskDoesNotBlockSuccessor` required the overtaking, and now requires the refusal and the way out.
+  The test of a superseded gateway with a full disk required the overtaking. `gateway.SuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned` replaces it.
 - **Cost:** a failover to another address needs the flag, also if the crashed gateway had nothing pending. So does a kill within a batch of a drain's end, unless that gateway starts again. A lying peer can cause the refusal at a start with an empty disk, by replaying an old record that the honest peers have forgotten. A start without peers takes 2 s longer.
-- **What remains:** a new gateway cannot wait for one that no peer remembers. Storing the records at peers was not attempted.
+- **What remains:** a new gateway cannot wait for one that no peer remembers. Storing the records at peers was not attempted. Test: `KnownIssueEntryOvertakesThoseOfForgottenGateway`.
+  A removed firm's superseded gateway with an expired record cannot read the stream. Accepting that record would also revive each one that a leaked token has signed. Test: `KnownIssueSupersededGatewayOfRemovedFirmStaysUndecided`.

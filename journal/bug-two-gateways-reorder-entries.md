@@ -6,7 +6,7 @@ Found by a model reviewing changed tests: the assertion of each gateway's order 
 - **Fix:** peers keep the record that a new one has displaced. The new gateway takes entries once that process has signed a secondary record, and sends none while an earlier process has pending ones. A superseded gateway waits for its queue's last sync before it reports that it has none.
 - **Rejected:** only giving the old gateway priority. While both take entries, the new one can acknowledge `x` and then `y`, which the old one also holds and delivers first.
 - **Faults of the first fix,** found by a model testing it:
-  - A superseded gateway with a full disk reported pending entries without end, and so blocked its successor. It now stops doing so after 32 seals without progress. Counting seals, not batches, keeps the order through a stall of the whole stream. Test: `SupersededGatewayWithFullDiskDoesNotBlockSuccessor`.
+  - A superseded gateway with a full disk reported pending entries without end, and so blocked its successor. It now stops doing so after 32 seals without progress. Counting seals, not batches, keeps the order through a stall of the whole stream.
   - A restarted draining gateway was the latest process, and waited for its successor's later entries. It now stores its secondary record, keeps its rank, and becomes active only once it has drained. The first test of this case had compared the keys without their order. Test: `RestartOfSupersededGatewayLetsOtherOneDrain`.
   - At a rotation the successor's renewal invalidated the draining record, which then counted as drained. That record now holds back the successor until its key is retired. Test: `RotationDuringDrainKeepsOrder`.
   - While the firm's node was down, the draining record expired, and the successor sent before the renewal had reached it. It now waits until the node has signed again, and for 8 more batches. Test: `SigningOutageDuringDrainKeepsOrder`.

@@ -57,3 +57,7 @@ func TestKnownIssueRequestOverloadCostsSlots(t *testing.T) {
 func TestKnownIssueEvidenceFloodDoublesWait(t *testing.T) {
 	requireMissedLimit(t, "../../scenarios/evidence-flood.json", "max_wait_p99_ratio")
 }
+
+func TestKnownIssueGatewaysOnOneDiskCostSlots(t *testing.T) {
+	requireMissedLimit(t, "../../scenarios/gateway-one-disk.json", "max_missed_slots")
+}

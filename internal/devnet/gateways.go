@@ -15,7 +15,7 @@ const (
 	gatewayLogFileName = "gateway.log"
 	// bootstrapCount is the number of gateways from which the others learn all addresses.
 	bootstrapCount = 4
-	// With more than maxLowPriorityCountPerCore gateways at [priority.Low], a node would get under two thirds of a core.
+	// With more than maxLowPriorityCountPerCore gateways at [priority.Low], a node would get under 40% of a core.
 	maxLowPriorityCountPerCore = 4
 )
 

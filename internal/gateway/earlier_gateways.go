@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/protocol"
@@ -32,6 +34,8 @@ type earlierGateways struct {
 	draining *peer.Record
 	// successor is the active record of another gateway, or nil. A restart displaces it, also if no peer answers.
 	successor *peer.Record
+	// startBatch is the rank of this gateway, which must outlast the deletion of its identity.
+	startBatch uint64
 }
 
 // Transcode implements [codec.Value].
@@ -40,6 +44,7 @@ func (earlier *earlierGateways) Transcode(c *codec.Codec) {
 	codec.Slice(c, &earlier.predecessors, protocol.MaxMemberCount)
 	codec.Optional(c, &earlier.draining)
 	codec.Optional(c, &earlier.successor)
+	c.Uint64(&earlier.startBatch)
 }
 
 // orderState belongs to renewRecords.
@@ -53,6 +58,10 @@ type orderState struct {
 	processID    uint64
 	publishedAt  time.Time
 	hasRefreshed bool
+	// abandoned holds the last records of the gateways for which this one has yet to report that no other needs to wait.
+	abandoned []peer.Record
+	// displacingAddress is that of a later gateway whose predecessor is this one, or "".
+	displacingAddress string
 	// cursor is the member's. Since advancedAt it is unchanged, and this gateway holds entries for draining.
 	cursor     uint64
 	advancedAt time.Time
@@ -67,21 +76,30 @@ func (order *orderState) awaitsPredecessorOf(own *peer.Record) bool {
 	return slices.ContainsFunc(order.predecessors, func(predecessor peer.Record) bool { return predecessor.GetStartBatch() <= own.GetStartBatch() })
 }
 
-// loadOrderState follows the first SetRecord. Without the file, only the peers' records show earlier gateways.
-func (gateway *gateway) loadOrderState() (*orderState, error) {
-	order, path := &orderState{startRecord: *gateway.identity.record}, gateway.getPath(earlierGatewaysFileName)
+// loadOrderState treats a damaged file like an absent one. Only the peers' records then show earlier gateways.
+func (gateway *gateway) loadOrderState() error {
+	order, path := new(orderState), gateway.getPath(earlierGatewaysFileName)
 	stored, err := segmentlog.ReadRecordFile(path)
 	if err == nil {
 		order.stored, err = stored.Payload, codec.Decode(stored.Payload, &order.earlierGateways)
 	}
-	switch {
+	switch gateway.order = order; {
 	case errors.Is(err, os.ErrNotExist) && gateway.identity.isUnchecked:
-		order.settledBatch = order.startRecord.GetStartBatch()
+		order.settledBatch = gateway.identity.record.GetStartBatch()
 	case errors.Is(err, os.ErrNotExist):
 	case errors.Is(err, recordlog.ErrDamaged):
 		gateway.ReportFailure(core.OperationDisk, fmt.Errorf("read %s: %w", path, err))
 	case err != nil:
-		return nil, fmt.Errorf("read %s: %w", path, err)
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// applyOrderState follows the first SetRecord.
+func (gateway *gateway) applyOrderState() {
+	order := gateway.order
+	if order.startRecord = *gateway.identity.record; order.startRecord.Role != peer.RoleActive && order.startRecord.Address != gateway.config.PeerAddress {
+		order.abandoned = []peer.Record{order.startRecord} // The directory has moved, and its entries with it.
 	}
 	for _, record := range []*peer.Record{order.draining, order.successor} {
 		if record != nil {
@@ -90,26 +108,20 @@ func (gateway *gateway) loadOrderState() (*orderState, error) {
 	}
 	gateway.Peers.SetSettledBatch(order.settledBatch)
 	gateway.HoldsRuns.Store(order.settledBatch == 0)
-	return order, nil
 }
 
 // trackEarlierGateways decides whether this gateway may take and send entries. Silence never permits that, because it may be a partition.
 func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.OwnRecords, isRefreshed bool) {
-	order, own := state.order, gateway.identity.record
-	if order.successor = nil; records.Active.Address != gateway.config.PeerAddress {
-		order.successor = &records.Active
-	} else if added := records.Predecessor; added != nil {
-		hasAddress := func(held peer.Record) bool { return held.Address == added.Address }
-		order.predecessors = append(slices.DeleteFunc(order.predecessors, hasAddress), *added)
-	}
-	gateway.removeSettledPredecessors(order)
+	order, own := gateway.order, gateway.identity.record
+	gateway.addOtherGateways(records)
 	if gateway.hasPublished() {
 		if order.processID != own.ProcessID {
-			order.processID, order.publishedAt, order.hasRefreshed = own.ProcessID, time.Now(), false
+			order.processID, order.startBatch, order.publishedAt, order.hasRefreshed = own.ProcessID, own.GetStartBatch(), time.Now(), false
 		}
 		order.hasRefreshed = order.hasRefreshed || isRefreshed
 		hasTimedOut := time.Since(order.publishedAt) >= computeSilenceTimeout(gateway.Chain.GetLatest())
-		gateway.settleEarlierGateways(order, hasTimedOut && gateway.config.AbandonsEarlierGateways)
+		gateway.removePredecessors(records, hasTimedOut)
+		gateway.settleEarlierGateways(state, records, hasTimedOut && gateway.config.AbandonsEarlierGateways)
 		gateway.HoldsRuns.Store(order.settledBatch == 0 && (!order.hasRefreshed || len(order.predecessors) > 0))
 		if !state.isResuming && !gateway.IsSuperseded.Load() {
 			// Where too few peers answer, no batch is sealed, and entries must still be taken.
@@ -118,37 +130,95 @@ func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.Ow
 		gateway.publishOrderRefusal(order, hasTimedOut && !state.isResuming)
 	}
 	if encoded := codec.Encode(&order.earlierGateways); !bytes.Equal(encoded, order.stored) {
-		err := segmentlog.WriteRecordFile(gateway.getPath(earlierGatewaysFileName), segmentlog.Record{Payload: encoded})
+		err := segmentlog.WriteRecordFile(gateway.getPath(earlierGatewaysFileName), segmentlog.Record{Payload: encoded}, gateway.config.Testing.FaultHook)
 		if gateway.ReportFailure(core.OperationDisk, err); err == nil {
 			order.stored = encoded
 		}
 	}
 }
 
-func (gateway *gateway) removeSettledPredecessors(order *orderState) {
+// addOtherGateways records the gateway that has displaced this one, or that this one has displaced.
+func (gateway *gateway) addOtherGateways(records peer.OwnRecords) {
+	order, ownAddress := gateway.order, gateway.config.PeerAddress
+	switch active, predecessor := records.Active, records.Predecessor; active.Address {
+	case "":
+	case ownAddress:
+		if order.successor = nil; predecessor != nil {
+			order.predecessors = replaceRecord(order.predecessors, *predecessor)
+		}
+	default:
+		if order.successor, order.displacingAddress = &active, ""; predecessor != nil && predecessor.Address == ownAddress {
+			order.displacingAddress = active.Address
+		}
+	}
+}
+
+// replaceRecord returns records with added as the only one of its address.
+func replaceRecord(records []peer.Record, added peer.Record) []peer.Record {
+	return append(slices.DeleteFunc(records, func(held peer.Record) bool { return held.Address == added.Address }), added)
+}
+
+// removePredecessors removes those that have reported. One whose entries this data directory has or follows gets only until hasTimedOut to do so.
+func (gateway *gateway) removePredecessors(records peer.OwnRecords, hasTimedOut bool) {
+	order := gateway.order
+	isSettled := order.startBatch <= order.settledBatch
 	order.predecessors = slices.DeleteFunc(order.predecessors, func(held peer.Record) bool {
-		hasThisDirectory := held.Address == gateway.config.PeerAddress || held.Address == order.startRecord.Address && held.Batch <= order.startRecord.Batch
-		return hasThisDirectory || held.GetStartBatch() <= order.settledBatch || gateway.Peers.HasReported(held)
+		if held.Address == gateway.config.PeerAddress || gateway.Peers.HasReported(held) || isSettled && held.GetStartBatch() <= order.settledBatch {
+			return true
+		}
+		isCovered := held.GetStartBatch() <= order.settledBatch || held.Address == order.startRecord.Address && held.Batch <= order.startRecord.Batch
+		awaitedOnlyThis := held.Address == order.displacingAddress && slices.ContainsFunc(slices.Concat(records.Secondaries, records.Expired), func(report peer.Record) bool {
+			return report.Address == held.Address && report.Batch > held.Batch && report.Role == peer.RoleAwaiting && !report.HasTLSKey()
+		})
+		if !awaitedOnlyThis && (!isCovered || !hasTimedOut) {
+			return false
+		}
+		order.abandoned = replaceRecord(order.abandoned, held)
+		return true
 	})
 }
 
-// settleEarlierGateways raises settledBatch to the start of this process once no earlier gateway has entries, or if isAbandoning.
-func (gateway *gateway) settleEarlierGateways(order *orderState, isAbandoning bool) {
-	own := gateway.identity.record
+// settleEarlierGateways raises settledBatch once no earlier gateway has entries, or if isAbandoning.
+func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.OwnRecords, isAbandoning bool) {
+	order, own := gateway.order, gateway.identity.record
 	draining, _ := gateway.Peers.FindEarlierDrainingGateway()
 	if draining != nil && (order.draining == nil || order.draining.Address != draining.Address) {
 		gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", draining.Address)
 	}
 	order.draining = draining
-	isAwaiting := draining != nil || order.awaitsPredecessorOf(own)
-	if own.GetStartBatch() <= order.settledBatch || !isAbandoning && (isAwaiting || !order.hasRefreshed) {
+	if !isAbandoning && (draining != nil || order.awaitsPredecessorOf(own) || !order.hasRefreshed) {
 		return
-	} else if isAwaiting {
-		gateway.Logger.Warn("abandoning the member's silent earlier gateways; post again, in order, what the stream has not shown")
 	}
-	order.settledBatch = own.GetStartBatch()
-	gateway.Peers.SetSettledBatch(order.settledBatch)
-	gateway.removeSettledPredecessors(order)
+	// The renewal after a rotation thus covers every record that the retired key can sign.
+	if order.settledBatch = max(order.settledBatch, order.startBatch); own.Role == peer.RoleActive && !state.isResuming {
+		order.settledBatch = max(order.settledBatch, own.Batch)
+	}
+	if gateway.Peers.SetSettledBatch(order.settledBatch); !isAbandoning {
+		return
+	}
+	isAbandoned := func(held peer.Record) bool {
+		return held.GetStartBatch() <= order.settledBatch && held.Address != own.Address
+	}
+	for _, held := range slices.Concat(order.predecessors, slices.DeleteFunc(records.Expired, func(held peer.Record) bool { return held.Role != peer.RoleDraining })) {
+		if isAbandoned(held) && !slices.Contains(order.abandoned, held) {
+			gateway.Logger.Warn("abandoning a silent earlier gateway; post again, in order, what the stream has not shown", "earlier_peer_address", held.Address)
+			order.abandoned = replaceRecord(order.abandoned, held)
+		}
+	}
+	order.predecessors = slices.DeleteFunc(order.predecessors, isAbandoned)
+}
+
+// reportAbandonedGateway signs one record for an abandoned gateway, for which later data directories would otherwise wait again.
+func (gateway *gateway) reportAbandonedGateway(ctx context.Context, batch *chain.Batch) error {
+	order := gateway.order
+	if order.abandoned = slices.DeleteFunc(order.abandoned, gateway.Peers.HasReported); len(order.abandoned) == 0 || !order.hasRefreshed {
+		return nil
+	}
+	err := gateway.announceReport(ctx, peer.Record{Batch: batch.Number, Role: peer.RoleDrained, Address: order.abandoned[0].Address})
+	if err == nil {
+		order.abandoned = order.abandoned[1:]
+	}
+	return err
 }
 
 // publishOrderRefusal sets OrderRefusal. isOverdue states that the predecessors have had time to report.

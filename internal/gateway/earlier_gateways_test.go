@@ -243,6 +243,155 @@ func TestSupersededGatewayWithActiveRecordOnItsDiskKeepsItsRank(t *testing.T) {
 	})
 }
 
+func TestDrainingGatewayKeepsItsRankWithoutIdentityOrBootstrapAddresses(t *testing.T) {
+	for name, prepareRestart := range map[string]func(*firm){
+		"identity":  func(f *firm) { require.NoError(f, os.Remove(filepath.Join(f.config.DataDirectory, "identity"))) },
+		"bootstrap": func(f *firm) { f.config.BootstrapAddresses = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first := c.firms[3]
+				second := first.addGateway(c.TempDir())
+				expected := c.startDrain(first, second)
+				first.stopGateway()
+				prepareRestart(first)
+				first.startGateway()
+				time.Sleep(2 * period)
+				c.checkDrain(first, second, expected)
+				c.waitUntil("the first gateway is ready", first.isReady)
+			})
+		})
+	}
+}
+
+func TestKnownIssueSupersededGatewayOfRemovedFirmStaysUndecided(t *testing.T) {
+	const handoverBatch = 60
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
+	runCluster(t, clusterOptions{memberCount: 5, edits: []testnet.Edit{{Leaving: []protocol.MemberID{4}}}, editParameters: editParameters}, func(c *cluster) {
+		c.chain.namingDelay.Store(handoverBatch / 2)
+		first := c.firms[4]
+		second := first.addGateway(c.TempDir())
+		first.lastNodeBatch, second.lastNodeBatch = handoverBatch, handoverBatch
+		c.startDrain(first, second)
+		first.stopGateway()
+		c.waitUntil("the member has left", func() bool { return second.getStatus().State == document.GatewayLeft })
+		time.Sleep(4 * period)
+		first.startGateway()
+		time.Sleep(conditionTimeout)
+		knownissue.RequireReproduced(t, first.getStatus().State != document.GatewayLeft)
+	})
+}
+
+func TestGatewayRestartsAfterTakeoverFromCrashedSuccessor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		second.stopGateway()
+		for range 2 {
+			first.stopGateway()
+			first.startGateway()
+			time.Sleep(20 * period)
+		}
+		first.requireWaitsFor(second)
+		second.startGateway()
+		time.Sleep(period)
+		c.checkDrain(first, second, expected)
+	})
+}
+
+func TestMovedDrainingGatewayKeepsItsRank(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		first.stopGateway()
+		first.config.PeerAddress = "moved." + first.config.PeerAddress
+		first.startGateway()
+		time.Sleep(period)
+		c.checkDrain(first, second, expected)
+	})
+}
+
+func TestAbandonmentAndWaitOutlastDiskOfSuccessor(t *testing.T) {
+	for _, isDraining := range []bool{true, false} {
+		t.Run(fmt.Sprint("isDraining=", isDraining), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first := c.firms[3]
+				second := first.addGateway(c.TempDir())
+				restartWithEmptyDisk := func() {
+					second.stopGateway()
+					second.config.DataDirectory = c.TempDir()
+					second.startGateway()
+				}
+				if isDraining {
+					c.startDrain(first, second)
+					first.stopGateway()
+				} else {
+					c.startAndWait(c.firms...)
+					first.postBacklog("a")
+					first.stopGateway()
+					second.startGateway()
+					time.Sleep(8 * period)
+					restartWithEmptyDisk()
+				}
+				second.abandonEarlierGateways(first)
+				restartWithEmptyDisk()
+				c.waitUntil("the second gateway is ready", second.isReady)
+				second.postKey("last")
+				second.waitForEmptyQueue()
+			})
+		})
+	}
+}
+
+func TestCanceledFailoverNeedsNoOption(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		require.Empty(c, first.postNewEntries(30, entry.MaxDataSize))
+		first.stopGateway()
+		second.startGateway()
+		time.Sleep(8 * period)
+		second.stopGateway()
+		c.startAndWait(first)
+		c.checkStreams()
+	})
+}
+
+func TestReportOfStopOutlastsRestartsOfPeers(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		c.startAndWait(c.firms...)
+		c.firms[3].stopGateway()
+		time.Sleep((peer.SecondaryBatchCount + 2) * period)
+		for _, f := range c.firms[:3] {
+			f.stopGateway()
+			c.startAndWait(f)
+			time.Sleep(4 * period)
+		}
+		c.startAndWait(c.firms[3].addGateway(c.TempDir()))
+	})
+}
+
+func TestRecordsOfRetiredKeyStopNoGateway(t *testing.T) {
+	const handoverBatch = 12
+	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}}, func(c *cluster) {
+		f, retired := c.firms[3], c.chain.sets[0]
+		services := f.exposeServices()
+		c.startAndWait(c.firms...)
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch+peer.SecondaryBatchCount))
+		for _, role := range []peer.Role{peer.RoleActive, peer.RoleDraining} {
+			forged := peer.Record{Member: f.member, Batch: handoverBatch, Role: role, ProcessID: peer.NewProcessID(handoverBatch), Address: fmt.Sprintf("forged%d:1", role)}
+			forged.Signature = retired.Keys[3].SignIdentity(protocol.GatewayRecord.BuildMessage(retired.Verifier.NetworkID, handoverBatch, forged.ComputeDigest()))
+			require.NoError(c, services.Load().Peers.AddRecord(forged))
+		}
+		time.Sleep(2 * period)
+		require.Empty(c, f.postNewEntries(1, 1))
+		c.checkStreams()
+	})
+}
+
 func TestRestartsOfThirdSupersededGatewayKeepOrder(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		gateways := []*firm{c.firms[3]}

@@ -156,6 +156,9 @@ func (f *faultyFirm) runFault(kind string, isOldest, isRunning bool, changeFile 
 	paths := f.listFilesByKind()[kind]
 	if changeFile == nil {
 		f.failingKind.Store(kind)
+		if kind == "repairs/*" {
+			require.NoError(f, os.Remove(paths[0])) // The next read of its batch causes a write.
+		}
 	} else if len(paths) > 0 && isOldest {
 		require.NoError(f, changeFile(paths[0]))
 	} else if len(paths) > 0 {
@@ -205,12 +208,19 @@ func TestFaultOfEachFileLosesAndRepeatsNoEntrySilently(t *testing.T) {
 			t.Run(name+"/"+state, func(t *testing.T) {
 				runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 					f := c.startFaultyFirm()
+					require.NoError(c, fileFaults["damage"](f.listFilesByKind()["batches/*.segment"][1]))
+					c.waitUntil("a batch is repaired", func() bool { return len(f.listFilesByKind()["repairs/*"]) > 0 })
+					c.waitUntil("a batch is led and certificates are stored", func() bool {
+						return len(f.listFilesByKind()["proposals/*.segment"]) > 0 && len(f.listFilesByKind()["certificates/*.segment"]) > 0
+					})
 					kinds := slices.Sorted(maps.Keys(f.listFilesByKind()))
-					require.Subset(c, kinds, []string{"acknowledged_serials", "batches/*.segment", "identity", "keys/*.segment", "pending/*.segment", "shards/*.segment"})
+					require.Subset(c, kinds, []string{
+						"acknowledged_serials", "batches/*.segment", "earlier_gateways", "identity", "keys/*.segment", "last_pending_segment", "pending/*.segment", "shards/*.segment",
+					})
 					var isLossReported bool
 					for _, kind := range kinds {
 						isSegment := strings.HasSuffix(kind, ".segment")
-						if changeFile != nil || isSegment || kind == "acknowledged_serials" {
+						if isSynced := !strings.HasSuffix(kind, ".offsets") && kind != "gateway.lock"; changeFile != nil || isSynced {
 							isLossReported = f.runFault(kind, false, isRunning, changeFile) || isLossReported
 						}
 						if changeFile != nil && isSegment {

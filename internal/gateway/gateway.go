@@ -100,6 +100,7 @@ type gateway struct {
 	*core.Services
 	config    Config
 	identity  *identity
+	order     *orderState
 	processID uint64
 	server    *httpapi.Server
 	// stopRequest ends before Lifetime. Once reportsStop is set, the goroutine of renewRecords ends Lifetime, with stopGateway.
@@ -187,6 +188,8 @@ func (gateway *gateway) openDirectory(ctx context.Context) error {
 	gateway.closers = append(gateway.closers, unlock)
 	if gateway.identity, err = loadIdentity(gateway.getPath(identityFileName), config.Node.GetTrustStore().GetLatestVerifier().NetworkID); err != nil {
 		return err
+	} else if err := gateway.loadOrderState(); err != nil {
+		return err
 	}
 	if !gateway.waitForNode(ctx) {
 		return nil
@@ -221,14 +224,17 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	if gateway.Member, err = gateway.Chain.Node.GetMember(ctx); err != nil {
 		return err
 	}
+	role := peer.RoleActive
 	gateway.processID = peer.NewProcessID(latest.Number)
 	if record := gateway.identity.record; record != nil && record.Role != peer.RoleActive {
 		gateway.processID = peer.NewProcessID(record.GetStartBatch()) // Its pending entries keep their rank.
+	} else if record == nil && gateway.order.successor != nil && gateway.order.startBatch > 0 {
+		gateway.processID, role = peer.NewProcessID(gateway.order.startBatch), peer.RoleDraining
 	}
 	if record := gateway.identity.record; record != nil && (record.Member != gateway.Member || record.VerifySignature(gateway.Chain.FindVerifier(record.Batch)) == nil) {
 		return nil
 	}
-	renewed, err := gateway.signIdentity(ctx, latest, peer.RoleActive)
+	renewed, err := gateway.signIdentity(ctx, latest, role)
 	if err != nil {
 		return err
 	} else if err := gateway.storeIdentity(renewed); err != nil {
@@ -281,10 +287,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	if err := services.Peers.SetRecord(*gateway.identity.record, gateway.identity.getTLSKey()); err != nil {
 		return err
 	}
-	order, err := gateway.loadOrderState()
-	if err != nil {
-		return err
-	}
+	gateway.applyOrderState()
 	gateway.closers = append(gateway.closers, func() error { services.Peers.CloseConnections(); return nil })
 	fetcher, batchLeader := fetch.NewFetcher(services, config.Testing.AlwaysRelays), leader.NewLeader(services, config.Testing.AlterProposal)
 	fetcher.SkipsPrunedBatches, services.Chain.FetchPruned = config.SkipsPrunedBatches, fetcher.FetchCertificate
@@ -307,8 +310,8 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	gateway.reportsStop.Store(true)
 	services.Goroutines.Go(func() {
 		defer gateway.stopGateway()
-		gateway.renewRecords(gateway.stopRequest, order)
-		gateway.reportStop(ctx, order)
+		gateway.renewRecords(gateway.stopRequest)
+		gateway.reportStop(ctx)
 	})
 	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })

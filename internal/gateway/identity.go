@@ -75,5 +75,5 @@ func (identity *identity) getTLSKey() ed25519.PrivateKey {
 
 // storeIdentity makes renewed the identity with which the next process starts.
 func (gateway *gateway) storeIdentity(renewed *identity) error {
-	return segmentlog.WriteRecordFile(gateway.getPath(identityFileName), segmentlog.Record{Payload: codec.Encode(renewed)})
+	return segmentlog.WriteRecordFile(gateway.getPath(identityFileName), segmentlog.Record{Payload: codec.Encode(renewed)}, gateway.config.Testing.FaultHook)
 }

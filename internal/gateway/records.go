@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,10 +13,14 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
-// refreshPeriodCount is the timeout, in periods, for the peers' copies of the member's records.
-const refreshPeriodCount = 4
+const (
+	// refreshPeriodCount is the timeout, in periods, for the peers' copies of the member's records.
+	refreshPeriodCount = 4
+	stopReportTimeout  = 2 * time.Second
+)
 
 // recordState belongs to renewRecords.
 type recordState struct {
@@ -25,7 +30,6 @@ type recordState struct {
 	unreachedSince time.Time
 	// resumedProcessID is the id that the process had while it was resuming, or 0.
 	resumedProcessID uint64
-	order            *orderState
 }
 
 // signIdentity returns an identity with this process's record for batch, signed by the node.
@@ -56,16 +60,16 @@ func (gateway *gateway) hasRotatedSince(record *peer.Record, batch *chain.Batch)
 
 // renewRecords publishes a record that supersedes those of earlier processes, and keeps it valid until ctx ends.
 // Once it finds the record of a later process, it publishes only secondary records.
-func (gateway *gateway) renewRecords(ctx context.Context, order *orderState) {
+func (gateway *gateway) renewRecords(ctx context.Context) {
 	gateway.detectLaterRecord(ctx)
-	state := &recordState{isResuming: gateway.IsSuperseded.Load(), order: order}
+	state := &recordState{isResuming: gateway.IsSuperseded.Load()}
 	if state.isResuming {
 		gateway.Logger.Warn("this gateway was superseded before its restart, so it takes entries only once its pending ones are final")
 	}
 	for batch := range gateway.Chain.IterateLatest(ctx) {
 		active := gateway.Peers.FindOwnRecords().Active
 		needsRenewal := active.ProcessID == gateway.processID && batch.HasMember(gateway.Member) && gateway.hasRotatedSince(&active, batch)
-		isRefreshed := (needsRenewal || gateway.hasPublished() && order.needsRefresh()) && gateway.refreshRecords(ctx)
+		isRefreshed := (needsRenewal || gateway.hasPublished() && gateway.order.needsRefresh()) && gateway.refreshRecords(ctx)
 		records, batch := gateway.Peers.FindOwnRecords(), gateway.Chain.GetLatest()
 		isOwnRecord := records.Active.ProcessID == gateway.processID || records.Active.ProcessID == state.resumedProcessID
 		// A record before the fence may be that of a process that has stopped.
@@ -84,6 +88,8 @@ func (gateway *gateway) renewRecords(ctx context.Context, order *orderState) {
 		gateway.trackEarlierGateways(state, records, isRefreshed)
 		if role, isDue := gateway.selectRole(state, batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
 			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, state, batch, role))
+		} else if batch.HasMember(gateway.Member) && batch.Number > gateway.identity.record.Batch {
+			gateway.ReportFailure(core.OperationNode, gateway.reportAbandonedGateway(ctx, batch))
 		}
 	}
 }
@@ -152,7 +158,7 @@ func (gateway *gateway) selectRole(state *recordState, batch *chain.Batch, recor
 	case gateway.IsSuperseded.Load() || state.isResuming && records.Active.ProcessID == gateway.processID && (!isRefreshed || !gateway.hasRotatedSince(&records.Active, batch)):
 		if len(gateway.Queue.GetSnapshot().Pending) > 0 {
 			role = peer.RoleDraining
-		} else if state.order.awaitsPredecessorOf(gateway.identity.record) {
+		} else if gateway.order.awaitsPredecessorOf(gateway.identity.record) {
 			role = peer.RoleAwaiting
 		}
 	case records.Active.ProcessID != gateway.processID:
@@ -179,25 +185,41 @@ func (gateway *gateway) publishRecord(ctx context.Context, state *recordState, b
 }
 
 // reportStop tells the peers that this gateway has stopped without pending entries, so that no later one waits for it. It follows renewRecords.
-func (gateway *gateway) reportStop(ctx context.Context, order *orderState) {
-	latest, last := gateway.Chain.GetLatest(), *gateway.identity.record
+func (gateway *gateway) reportStop(ctx context.Context) {
+	last := *gateway.identity.record
 	hasEntries := func() bool { return len(gateway.Queue.GetSnapshot().Pending) > 0 || gateway.Queue.HasMissingEntries() }
-	if hasEntries() || order.awaitsPredecessorOf(&last) || !gateway.hasPublished() || gateway.Peers.CountPeers() == 0 || gateway.IsFormerMember() {
+	role, order := peer.RoleDrained, gateway.order
+	if order.awaitsPredecessorOf(&last) {
+		role = peer.RoleAwaiting // Only that predecessor accepts this report.
+	}
+	if hasEntries() || role == peer.RoleAwaiting && len(order.predecessors) > 1 || !gateway.hasPublished() || gateway.Peers.CountPeers() == 0 || gateway.IsFormerMember() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*latest.Parameters.GetPeriod())
+	ctx, cancel := context.WithTimeout(ctx, stopReportTimeout)
 	defer cancel()
 	gateway.Queue.RefuseNewKeys(core.ErrStopping)
 	if _, _ = gateway.Queue.AddEntries(ctx, nil, nil); hasEntries() {
 		return
 	}
-	// The node signs one record for each batch. This one has no TLS key, so it extends the life of none.
-	batch, err := gateway.Chain.WaitForLatest(ctx, last.Batch+1)
-	if err != nil {
-		return
+	// The node signs one record for each batch, and another gateway of the member may have asked first.
+	for batch := range gateway.Chain.IterateLatest(ctx) {
+		if batch.Number > last.Batch {
+			err := gateway.announceReport(ctx, peer.Record{Batch: batch.Number, Role: role, ProcessID: gateway.processID, Address: gateway.config.PeerAddress})
+			if !errors.As(err, new(*document.Problem)) {
+				return
+			}
+		}
 	}
-	record := peer.Record{Member: gateway.Member, Batch: batch.Number, Role: peer.RoleDrained, ProcessID: gateway.processID, Address: gateway.config.PeerAddress}
-	if record.Signature, err = gateway.Chain.SignWithIdentity(ctx, protocol.GatewayRecord, batch.Number, record.ComputeDigest()); err == nil {
-		gateway.Peers.AnnounceRecord(ctx, record)
+}
+
+// announceReport signs and spreads a secondary record without a TLS key, which extends the life of none.
+func (gateway *gateway) announceReport(ctx context.Context, report peer.Record) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*gateway.Chain.GetLatest().Parameters.GetPeriod())
+	defer cancel()
+	report.Member = gateway.Member
+	if report.Signature, err = gateway.Chain.SignWithIdentity(ctx, protocol.GatewayRecord, report.Batch, report.ComputeDigest()); err != nil {
+		return err
 	}
+	gateway.Peers.AnnounceRecord(ctx, report)
+	return gateway.Peers.AddRecord(report)
 }

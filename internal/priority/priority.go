@@ -9,7 +9,7 @@ type Level string
 const (
 	// Normal changes nothing.
 	Normal Level = "normal"
-	// Low gives the process a tenth of the processor share of a normal one, and the lowest best-effort disk priority.
+	// Low gives the process a third of the processor share of a normal one, and the lowest best-effort disk priority.
 	Low Level = "low"
 	// Idle gives it only the processor and disk time that others leave. A busy host can starve it.
 	Idle Level = "idle"

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	niceIncrement = 10
+	// niceIncrement gives a third of the default share. With a tenth, a few busy processes leave a gateway less than it needs to seal.
+	niceIncrement = 5
 	maxNiceValue  = 19
 
 	// These are from linux/ioprio.h.

@@ -37,7 +37,7 @@ func TestLowerProcessChangesEveryThread(t *testing.T) {
 		if level == Idle || inherited.Policy == unix.SCHED_IDLE {
 			require.Equal(t, []int{unix.SCHED_IDLE, idleIO}, []int{int(actual.Policy), int(ioPriority)})
 		} else {
-			require.Equal(t, []int{unix.SCHED_BATCH, min(int(inherited.Nice)+10, 19), lowestBestEffortIO}, []int{int(actual.Policy), int(actual.Nice), int(ioPriority)})
+			require.Equal(t, []int{unix.SCHED_BATCH, min(int(inherited.Nice)+5, 19), lowestBestEffortIO}, []int{int(actual.Policy), int(actual.Nice), int(ioPriority)})
 		}
 	}
 }

@@ -37,7 +37,7 @@ const (
 	maxScrapeCount     = 8
 	// maxDrainedSize is the greatest part of a refused request's body that is read, in bytes.
 	maxDrainedSize = 16 * document.MaxEntriesRequestSize
-	// maxReadCount bounds the concurrent streams, and separately the proof requests. Each stream can hold a batch in memory.
+	// maxReadCount bounds the concurrent streams, and separately the proof requests.
 	maxReadCount = 256
 	// maxProofLoadCount bounds the proof requests that hold a batch and its tree, which they do only while they compute.
 	maxProofLoadCount = 4
@@ -71,6 +71,7 @@ type Server struct {
 
 	token                                       string
 	bodyMemory, streams, proofReads, proofLoads *semaphore.Weighted
+	streamMemory                                streamMemory
 	scrapes                                     *fairshare.Semaphore
 	// startError is why the gateway has not started. Until it is nil, only the Metrics, Logger and Lifetime of Services are set.
 	startError atomic.Pointer[error]

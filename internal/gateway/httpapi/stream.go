@@ -14,8 +14,12 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// streamChunkSize is the size in bytes from which buffered lines are written.
-const streamChunkSize = 64 << 10
+const (
+	// streamChunkSize is the size in bytes from which buffered lines are written.
+	streamChunkSize = 64 << 10
+	// latestBatchCount is the number of last batches that streams get beyond maxStreamMemory, each for as many periods.
+	latestBatchCount = 6
+)
 
 var errTooManyReads = api.NewProblem(document.ProblemOverloaded, "this route has reached its limit of %d concurrent requests", maxReadCount)
 
@@ -52,25 +56,47 @@ func (server *Server) streamEntries(response http.ResponseWriter, request *http.
 		return errTooManyReads
 	}
 	defer server.streams.Release(1)
-	if number <= server.Batches.GetAppliedBatch() {
-		if _, err := server.Batches.ReadBatch(number); err != nil {
-			return err
-		}
-	}
-	api.SetStreamHeaders(response, "application/x-ndjson")
 	writer := &lineWriter{response: response}
-	for err = writer.flushLines(); err == nil && server.Batches.WaitForBatch(request.Context(), number) == nil; number, index = number+1, 0 {
-		var batch *store.Batch
-		if batch, err = server.Batches.ReadBatch(number); err == nil {
-			err = writer.writeBatch(batch, index)
-		}
+	if number > server.Batches.GetAppliedBatch() {
+		err = writer.flushLines()
+	}
+	for ; err == nil && server.Batches.WaitForBatch(request.Context(), number) == nil; number, index = number+1, 0 {
+		err = server.streamBatch(writer, number, index)
+	}
+	if err != nil && !writer.hasStarted {
+		return err
 	}
 	panic(http.ErrAbortHandler)
+}
+
+// streamBatch writes an applied batch from the entry at fromIndex on.
+func (server *Server) streamBatch(writer *lineWriter, number, fromIndex uint64) error {
+	outcome, err := server.Batches.ReadOutcome(number)
+	if err := cmp.Or(server.Batches.CheckRetained(number), err); err != nil {
+		return err
+	}
+	isLatest := number+latestBatchCount > server.Batches.GetAppliedBatch()
+	shared, err := server.streamMemory.acquireBatch(outcome, isLatest, func() (*store.Batch, error) { return server.Batches.ReadBatch(number) })
+	if err != nil {
+		return err
+	}
+	defer server.streamMemory.releaseBatch(number)
+	batch, err := shared.readBatch()
+	if err != nil {
+		return err
+	}
+	if writer.deadline = (time.Time{}); shared.isExcess {
+		writer.deadline = time.Now().Add(latestBatchCount * server.Chain.GetLatest().Parameters.GetPeriod())
+	}
+	return writer.writeBatch(batch, fromIndex)
 }
 
 type lineWriter struct {
 	response http.ResponseWriter
 	lines    []byte
+	// deadline, unless it is zero, replaces the timeout of each write.
+	deadline   time.Time
+	hasStarted bool
 }
 
 func (writer *lineWriter) writeBatch(batch *store.Batch, fromIndex uint64) error {
@@ -90,8 +116,12 @@ func (writer *lineWriter) writeBatch(batch *store.Batch, fromIndex uint64) error
 }
 
 func (writer *lineWriter) flushLines() error {
+	if !writer.hasStarted {
+		writer.hasStarted = true
+		api.SetStreamHeaders(writer.response, "application/x-ndjson")
+	}
 	controller := http.NewResponseController(writer.response)
-	_ = controller.SetWriteDeadline(time.Now().Add(ioTimeout))
+	_ = controller.SetWriteDeadline(cmp.Or(writer.deadline, time.Now().Add(ioTimeout)))
 	_, err := writer.response.Write(writer.lines)
 	writer.lines = writer.lines[:0]
 	return errors.Join(err, controller.Flush(), controller.SetWriteDeadline(time.Time{}))

@@ -75,6 +75,9 @@ func (record *Record) GetStartBatch() uint64 {
 	return min(record.ProcessID>>processRandomBitCount, record.Batch)
 }
 
+// HasTLSKey is false for a secondary record that only reports on a stopped gateway.
+func (record *Record) HasTLSKey() bool { return record.TLSKey != protocol.PublicKey{} }
+
 // Transcode implements [codec.Value].
 func (record *Record) Transcode(c *codec.Codec) {
 	record.Member.Transcode(c)
@@ -127,7 +130,7 @@ func compareRecords(a, b *verifiedRecord) int {
 // memberRecords holds the newest records of one member. It is never modified in place.
 type memberRecords struct {
 	active *verifiedRecord
-	// predecessor is the active record before active, if that has another address, and so may be of a process that still runs.
+	// predecessor is the last active record of another address than that of active. It is kept at least until its gateway has reported.
 	predecessor *verifiedRecord
 	// secondaries has one record for each address, the oldest first.
 	secondaries []*verifiedRecord
@@ -146,15 +149,28 @@ func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecord
 		held.secondaries = secondaries[max(0, len(secondaries)-maxSecondaryCount):]
 		return held, slices.Contains(held.secondaries, added)
 	case added.supersedesRecord(held.active):
-		if held.predecessor, held.active = held.active, added; held.predecessor != nil && held.predecessor.Address == added.Address {
+		if held.active != nil && held.active.Address != added.Address {
+			held.predecessor = held.active
+		} else if held.predecessor != nil && held.hasReported(held.predecessor) {
 			held.predecessor = nil
 		}
+		held.active = added
 		return held, true
 	case added.Address != held.active.Address && added.supersedesRecord(held.predecessor):
 		held.predecessor = added
 		return held, true
 	}
 	return held, false
+}
+
+// hasReported reports whether the gateway of earlier has since signed a secondary record without RoleAwaiting, or has become active again.
+// A secondary record with a newer key that precedes the active one may only have let it ask its peers after a rotation.
+func (held memberRecords) hasReported(earlier *verifiedRecord) bool {
+	return held.active != nil && slices.ContainsFunc(append([]*verifiedRecord{held.active}, held.secondaries...), func(later *verifiedRecord) bool {
+		isAwaiting := later.Role == RoleAwaiting && later.GetStartBatch() == earlier.GetStartBatch()
+		mayBeActive := later.keySequence != earlier.keySequence && later.Batch < held.active.Batch && later.HasTLSKey()
+		return later.Address == earlier.Address && later.supersedesRecord(earlier) && !isAwaiting && !mayBeActive
+	})
 }
 
 // directory holds the newest records of each member. It is safe for concurrent use.
@@ -256,7 +272,7 @@ func (directory *directory) listValidRecords(held memberRecords) (valid []Record
 }
 
 func (directory *directory) listSecondaries(held memberRecords) []Record {
-	return slices.DeleteFunc(directory.listValidRecords(held), func(record Record) bool { return record.Role == RoleActive })
+	return slices.DeleteFunc(directory.listValidRecords(held), func(record Record) bool { return record.Role == RoleActive || !record.HasTLSKey() })
 }
 
 // authorizeKey returns nil if tlsKey is that of a valid record of member.
@@ -283,10 +299,17 @@ func (directory *directory) listMembers() (members []memberRecords) {
 	return members
 }
 
-// listRecords returns the valid records of listMembers.
+// listRecords returns the valid records of listMembers. The report of an active gateway's stop spreads for as long as its active record.
 func (directory *directory) listRecords() (records recordList) {
 	for _, held := range directory.listMembers() {
-		records = append(records, directory.listValidRecords(held)...)
+		valid := directory.listValidRecords(held)
+		records = append(records, valid...)
+		for _, secondary := range held.secondaries {
+			if len(valid) > 0 && valid[0].Role == RoleActive && secondary.Address == valid[0].Address && secondary.supersedesRecord(held.active) &&
+				!secondary.HasTLSKey() && !slices.Contains(valid, secondary.Record) && !directory.isMisdated(secondary) {
+				records = append(records, secondary.Record)
+			}
+		}
 	}
 	return records[:min(len(records), maxRecordCount)]
 }

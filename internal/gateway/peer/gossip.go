@@ -29,6 +29,7 @@ func (network *Network) RunGossip(ctx context.Context) {
 	var calls sync.WaitGroup
 	// An address that accepts connections but does not answer must not delay the others.
 	addresses, isBootstrapping := network.options.BootstrapAddresses, make([]atomic.Bool, len(network.options.BootstrapAddresses))
+	var isCallingSibling atomic.Bool
 	defer calls.Wait()
 	for delay := time.Duration(0); ctx.Err() == nil; {
 		records := network.directory.listRecords()
@@ -46,6 +47,12 @@ func (network *Network) RunGossip(ctx context.Context) {
 				})
 				break
 			}
+		}
+		if address := network.findSiblingAddress(); address != "" && !isCallingSibling.Swap(true) {
+			calls.Go(func() {
+				defer isCallingSibling.Store(false)
+				network.exchangeWithAddress(ctx, address, records)
+			})
 		}
 		for index, held := range members {
 			record, link := held.active, network.getLink(held.active.Member)

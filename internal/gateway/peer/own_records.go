@@ -12,10 +12,12 @@ import (
 type OwnRecords struct {
 	// Active is the zero value while none is known.
 	Active Record
-	// Predecessor is the active record before Active if that has another address, or else nil.
+	// Predecessor is the last active record of another address than that of Active, or nil.
 	Predecessor *Record
 	// Secondaries holds the unexpired records of superseded processes, also if Active has a newer identity key.
 	Secondaries []Record
+	// Expired holds the other secondary records.
+	Expired []Record
 }
 
 // FindSecondary returns the secondary record of the process with processID, or nil.
@@ -26,15 +28,10 @@ func (records OwnRecords) FindSecondary(processID uint64) *Record {
 	return nil
 }
 
-// HasReported reports whether the gateway with the active record predecessor has since signed a secondary record without RoleAwaiting, or has become active again.
-// A secondary record with a newer key that precedes the active one may only have let it ask its peers after a rotation.
-func (network *Network) HasReported(predecessor Record) bool {
-	held := network.directory.findRecords(network.options.Member)
-	resolved, _, err := network.directory.resolveRecord(predecessor)
-	return err == nil && slices.ContainsFunc(append([]*verifiedRecord{held.active}, held.secondaries...), func(later *verifiedRecord) bool {
-		isAwaiting := later.Role == RoleAwaiting && later.GetStartBatch() == predecessor.GetStartBatch()
-		return later.Address == predecessor.Address && later.supersedesRecord(resolved) && !isAwaiting && (later.keySequence == resolved.keySequence || later.Batch >= held.active.Batch)
-	})
+// HasReported reports whether a later record shows that the gateway of earlier takes no entries, or has become active again.
+func (network *Network) HasReported(earlier Record) bool {
+	resolved, _, err := network.directory.resolveRecord(earlier)
+	return err == nil && network.directory.findRecords(network.options.Member).hasReported(resolved)
 }
 
 // AddRecord verifies a record of an earlier process, and keeps it unless a newer one is known.
@@ -60,6 +57,8 @@ func (network *Network) FindOwnRecords() OwnRecords {
 	for _, secondary := range held.secondaries {
 		if !network.directory.hasExpired(secondary) {
 			records.Secondaries = append(records.Secondaries, secondary.Record)
+		} else {
+			records.Expired = append(records.Expired, secondary.Record)
 		}
 	}
 	return records
@@ -88,20 +87,21 @@ func (network *Network) SetSettledBatch(batch uint64) { network.settledBatch.Sto
 
 // RefreshOwnRecords asks the connected peers for the records of this member, and reports whether more than f of them have answered before ctx ends.
 func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
-	return network.exchangeWithPeers(ctx, nil)
+	return network.CountPeers() >= network.countRequiredAnswers() && network.exchangeWithPeers(ctx, nil)
 }
 
-// AnnounceRecord is like RefreshOwnRecords, but sends record.
+func (network *Network) countRequiredAnswers() int {
+	memberCount := network.options.Trust.GetLatestVerifier().GetMemberCount()
+	return min(protocol.ComputeFaultLimit(memberCount)+1, memberCount-1)
+}
+
+// AnnounceRecord is like RefreshOwnRecords, but sends record after that of this gateway.
 func (network *Network) AnnounceRecord(ctx context.Context, record Record) {
-	network.exchangeWithPeers(ctx, recordList{record})
+	network.exchangeWithPeers(ctx, recordList{network.credential.Load().record, record})
 }
 
 func (network *Network) exchangeWithPeers(ctx context.Context, records recordList) bool {
-	set := network.options.Trust.GetLatestVerifier().MemberSet
-	missingCount := min(protocol.ComputeFaultLimit(len(set.Members))+1, len(set.Members)-1)
-	if network.CountPeers() < missingCount {
-		return false
-	}
+	set, missingCount := network.options.Trust.GetLatestVerifier().MemberSet, network.countRequiredAnswers()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answered, requestCount := make(chan bool, len(set.Members)), 0
@@ -118,4 +118,15 @@ func (network *Network) exchangeWithPeers(ctx context.Context, records recordLis
 		}
 	}
 	return missingCount == 0
+}
+
+// findSiblingAddress returns the address of another gateway of this member with which this one should exchange records, or "".
+// Peers dial only the active gateway, so after a restart another one may know no peer, or only other superseded ones.
+func (network *Network) findSiblingAddress() string {
+	if records := network.FindOwnRecords(); records.Active.Address != network.credential.Load().record.Address {
+		return records.Active.Address
+	} else if records.Predecessor != nil && network.needsBootstrap() {
+		return records.Predecessor.Address
+	}
+	return ""
 }

@@ -84,6 +84,7 @@ type Batches struct {
 	log                *segmentlog.Log
 	retainedBatchCount uint64
 	repairDirectory    string
+	faultHook          diskfault.Hook
 	damaged            chan uint64
 	lost               chan BatchRange
 	// last is nil while the store is empty.
@@ -100,7 +101,7 @@ func OpenBatches(options Options) (*Batches, error) {
 	}
 	batches := &Batches{
 		log: log, retainedBatchCount: options.RetainedBatchCount, repairDirectory: filepath.Join(options.Directory, "repairs"),
-		damaged: make(chan uint64, maxDamagedCount), lost: make(chan BatchRange, maxDamagedCount),
+		damaged: make(chan uint64, maxDamagedCount), lost: make(chan BatchRange, maxDamagedCount), faultHook: options.FaultHook,
 	}
 	// The reader applies the batches after the last intact outcome again.
 	for endBatch := (log.GetMaxNumber() + 1) / 2; endBatch > log.GetFirstNumber()/2; endBatch-- {

@@ -69,7 +69,7 @@ func (batches *Batches) CheckRecords(batch uint64) error {
 // SaveRepair stores an applied batch again. body is nil if it is void.
 func (batches *Batches) SaveRepair(outcome *stream.Outcome, body *erasure.Body) error {
 	saveRecord := func(number uint64, value codec.Value) error {
-		return segmentlog.WriteRecordFile(batches.getRepairPath(number), segmentlog.Record{Number: number, Payload: codec.Encode(value)})
+		return segmentlog.WriteRecordFile(batches.getRepairPath(number), segmentlog.Record{Number: number, Payload: codec.Encode(value)}, batches.faultHook)
 	}
 	err := atomicfile.MakeDirectory(batches.repairDirectory, 0o700)
 	if body != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -77,4 +78,15 @@ func TestLateLeadersDoNotThrottleSoleBusyFirm(t *testing.T) {
 		}
 		require.Less(t, maxPendingSize, 30*offeredSize, "transferTime=%s", transferTime)
 	}
+}
+
+// Two of three batches end void because processors delay their shards, whatever their size.
+func TestKnownIssueSlowProcessorsShrinkBatches(t *testing.T) {
+	const offeredSize = 1 << 20
+	fixture := newCongestionFixture()
+	for index := range 60 {
+		dispersal := Dispersal{Size: min(offeredSize, fixture.GetSizeLimit()), Delay: time.Second, Schedule: fixture.parameters.ComputeSealSchedule()}
+		fixture.RecordOutcome(fixture.parameters, dispersal, index%3 == 0)
+	}
+	knownissue.RequireReproduced(t, fixture.GetSizeLimit() < offeredSize/2)
 }

@@ -9,7 +9,10 @@ import (
 )
 
 // WriteRecordFile atomically replaces the file at path by one that holds only record.
-func WriteRecordFile(path string, record Record) error {
+func WriteRecordFile(path string, record Record, hook diskfault.Hook) error {
+	if err := injectFaults(hook, path); err != nil {
+		return err
+	}
 	encoded, _ := encodeRecords([]Record{record}, 0)
 	return atomicfile.WriteFile(path, encoded, 0o600)
 }
@@ -17,7 +20,7 @@ func WriteRecordFile(path string, record Record) error {
 // OverwriteRecordFile is [WriteRecordFile] with one sync, for a record of constant size that fits in a sector.
 // It replaces a file that is absent or refuses the write.
 func OverwriteRecordFile(path string, record Record, hook diskfault.Hook) error {
-	if err := errors.Join(hook.InjectFault(diskfault.OperationWrite, path), hook.InjectFault(diskfault.OperationSync, path)); err != nil {
+	if err := injectFaults(hook, path); err != nil {
 		return err
 	}
 	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
@@ -27,7 +30,11 @@ func OverwriteRecordFile(path string, record Record, hook diskfault.Hook) error 
 			return nil
 		}
 	}
-	return WriteRecordFile(path, record)
+	return WriteRecordFile(path, record, nil)
+}
+
+func injectFaults(hook diskfault.Hook, path string) error {
+	return errors.Join(hook.InjectFault(diskfault.OperationWrite, path), hook.InjectFault(diskfault.OperationSync, path))
 }
 
 // ReadRecordFile returns the record that WriteRecordFile has written to path. The error for an absent or unreadable one wraps recordlog.ErrDamaged.
