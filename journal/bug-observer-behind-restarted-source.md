@@ -9,6 +9,8 @@ Found by a model testing chained observers.
 **Fix.** The status has the field `catching_up`. Only a source without it ends the catch-up, and so does being current. The observer asks such a source again every second, because in a stall no event marks the end.
 Refusing every stale source instead would keep an observer catching up throughout a stall.
 
+A model then showed the same symptom with a member behind a partition, which has caught up as far as it knows and answered first. So the catch-up also lasts until every source has answered or failed once (`observer.ObserverIsCatchingUpUntilEverySourceWasAsked`), which in a stall takes 5 s more with a silent one.
+
 **Tests.** `observer.ObserverIsCatchingUpUntilRestartedSourceHasCaughtUp`. It and `ObserverIsCatchingUpUntilSourceHasAnswered` also require that the catch-up ends.
 
 **Cost.** Behind members that have all restarted without a quorum, the observer stays catching up as they do. A source of an earlier release omits the field, and is judged as before.

@@ -21,7 +21,7 @@ const derSequenceTag = 0x30
 // addTokenFlags returns the function that evaluates the flags about the signature of an RFC 3161 token.
 func addTokenFlags(command *cobra.Command) func() (tsa.SignatureCheck, error) {
 	const certificateFlag = "tsa-certificate"
-	path := command.Flags().String(certificateFlag, "", "PEM `FILE` with the certificate that must have signed each RFC 3161 token")
+	path := command.Flags().String(certificateFlag, "", "PEM `FILE` with the certificate that must have signed each DOCUMENT, an RFC 3161 token")
 	isOptional := command.Flags().Bool("allow-unchecked-token-signature", false, "accept an RFC 3161 token without a certificate, whose signature and nonce are then unchecked")
 	return func() (check tsa.SignatureCheck, err error) {
 		if check.IsOptional = *isOptional; command.Flags().Changed(certificateFlag) {
@@ -42,6 +42,9 @@ func readVerifyInput(path string, check tsa.SignatureCheck) (documents [][]byte,
 	defer func() { _ = file.Close() }()
 	input := bufio.NewReader(file)
 	if head, _ := input.Peek(1); len(head) == 0 || head[0] != derSequenceTag {
+		if len(check.Certificates) > 0 {
+			return nil, nil, MarkRefusal(fmt.Errorf("%s is no RFC 3161 token, expected only tokens with --tsa-certificate", path))
+		}
 		documents, err = config.CollectDocuments(path, input)
 		return documents, nil, err
 	}

@@ -67,9 +67,9 @@ func (channel Channel) CheckCertificates() (*tls.Certificate, error) {
 // ErrPeerHostUnknown reports a trusted certificate for other hosts that may be an authority's, because `openssl req -x509` marks the signer's own as one too.
 var ErrPeerHostUnknown = errors.New("that is right only for an authority that has issued the signer's certificate")
 
-// checkPeerHost accepts an evident authority, and one that names no host, because the signer's own check refuses such a certificate.
+// checkPeerHost accepts an authority whose key usage excludes handshakes, and one that names no host, because the signer's own check refuses such a certificate.
 func (channel Channel) checkPeerHost(trusted *x509.Certificate) error {
-	if channel.peerHost == "" || trusted.IsCA && (trusted.KeyUsage&x509.KeyUsageCertSign != 0 || !namesHost(trusted)) {
+	if channel.peerHost == "" || trusted.IsCA && (trusted.KeyUsage&(x509.KeyUsageCertSign|x509.KeyUsageDigitalSignature) == x509.KeyUsageCertSign || !namesHost(trusted)) {
 		return nil
 	}
 	err := trusted.VerifyHostname(channel.peerHost)

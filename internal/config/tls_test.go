@@ -161,7 +161,9 @@ func checkNodeChannel(t *testing.T, trustedFile string) error {
 
 func TestChannelCheckJudgesHostOfSelfSignedCertificate(t *testing.T) {
 	require.NoError(t, checkNodeChannel(t, writeSelfSigned(t, x509.KeyUsageCertSign, "authority.example")))
-	require.ErrorIs(t, checkNodeChannel(t, writeSelfSigned(t, 0, "other.example")), ErrPeerHostUnknown)
+	for _, usage := range []x509.KeyUsage{0, x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature} {
+		require.ErrorIs(t, checkNodeChannel(t, writeSelfSigned(t, usage, "other.example")), ErrPeerHostUnknown)
+	}
 	unnamed := writeSelfSigned(t, 0)
 	_, err := Channel{CertificateFile: unnamed, KeyFile: unnamed, TrustedFile: unnamed, requiresListedPeer: true}.CheckCertificates()
 	require.ErrorContains(t, err, "names no host")

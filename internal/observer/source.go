@@ -50,7 +50,8 @@ type source struct {
 	isRefuted bool
 
 	// status is the source's last report, which nothing proves. It is empty before the first.
-	status atomic.Pointer[document.Status]
+	status   atomic.Pointer[document.Status]
+	wasAsked atomic.Bool
 	// latestBatch is the highest batch that the source has proved to hold.
 	latestBatch                      atomic.Uint64
 	invalidAnswerCount, failureCount atomic.Uint64
@@ -65,6 +66,7 @@ func newSources(config Config, destination *store) ([]*source, error) {
 	limitCertificateChains(transport)
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxRootRequestCount
 	sources := make([]*source, len(config.NodeURLs))
+	destination.unaskedSourceCount.Store(int64(len(sources)))
 	for index, nodeURL := range config.NodeURLs {
 		nodeClient, err := client.New(destination.trust, nodeURL)
 		if err != nil {
@@ -132,6 +134,7 @@ func (s *source) runFollower(ctx context.Context) {
 
 // fetchLatest stores the source's latest certificate and its proofs. A stalled source serves those too.
 func (s *source) fetchLatest(ctx context.Context) error {
+	defer s.recordAttempt()
 	status, err := s.client.GetStatus(ctx)
 	if err != nil {
 		return err
@@ -143,9 +146,10 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		}
 	}
 	batchErr := s.fetchHighestBatch(ctx, min(status.Batch, archive.MaxBatch))
-	if batchErr == nil && hasCaughtUp(status) && !s.store.hasFetchedLatest.Swap(true) {
-		s.store.feed.NotifyArchiveChanged()
+	if batchErr == nil && hasCaughtUp(status) {
+		s.store.hasFetchedLatest.Store(true)
 	}
+	s.recordAttempt()
 	s.fetchMissingHandover(ctx)
 	survey, err := s.client.SurveyEvidence(ctx)
 	if hasProblemType(err, document.ProblemCatchingUp) {
@@ -158,6 +162,16 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		s.store.addProof(proof.GetDecoded())
 	}
 	return batchErr
+}
+
+// recordAttempt follows each request for the source's latest batch, whatever its result.
+func (s *source) recordAttempt() {
+	if !s.wasAsked.Swap(true) {
+		s.store.unaskedSourceCount.Add(-1)
+	}
+	if s.store.hasCaughtUp() && !s.store.isCatchUpAnnounced.Swap(true) {
+		s.store.feed.NotifyArchiveChanged()
+	}
 }
 
 // hasCaughtUp reports whether status.Batch is the latest that its node can learn of. Earlier releases omit IsCatchingUp,

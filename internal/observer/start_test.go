@@ -73,6 +73,33 @@ func TestObserverIsCatchingUpUntilRestartedSourceHasCaughtUp(t *testing.T) {
 	running.requireCatchUpUntil(t, 5, func() { isAnswering.Store(true) })
 }
 
+func TestObserverIsCatchingUpUntilEverySourceWasAsked(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	chain := network.BuildChain(5, nil)
+	isAnswering := make(chan struct{})
+	var hasTimedOut atomic.Bool
+	slowURL := startFilter(t, startSource(t, network, chain).URL, func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == "/v1/status" {
+			select {
+			case <-isAnswering:
+			case <-request.Context().Done():
+				hasTimedOut.Store(true)
+			}
+		}
+		return false
+	})
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startSource(t, network, chain[:2]).URL, slowURL))
+	running.waitForStall(t, 2)
+	fetchStatus := func(t require.TestingT) string { return running.fetchAnswer(t, "/v1/status") }
+	// The observer is idle after four periods, and the request to the slow source has a timeout of 5 s.
+	time.Sleep(2500 * time.Millisecond)
+	require.True(t, strings.Contains(fetchStatus(t), "catching_up") || hasTimedOut.Load())
+	close(isAnswering)
+	running.waitForStall(t, 5)
+	waitUntil(t, func(t *assert.CollectT) { require.NotContains(t, fetchStatus(t), "catching_up") })
+}
+
 func TestObserverIsCatchingUpBehindStartingObserver(t *testing.T) {
 	t.Parallel()
 	network := newNetwork()

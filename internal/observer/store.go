@@ -47,6 +47,9 @@ type store struct {
 	isForked      atomic.Bool
 	// hasFetchedLatest means that this process has stored the latest batch of a source that has caught up, and wasCurrent that it has been current.
 	hasFetchedLatest, wasCurrent atomic.Bool
+	// unaskedSourceCount counts the sources whose first request for the latest batch has not ended.
+	unaskedSourceCount atomic.Int64
+	isCatchUpAnnounced atomic.Bool
 	// missingProofCount counts the convictions up to latest that no stored proof supports.
 	missingProofCount atomic.Uint64
 	// loadedHeader is the latest header on disk before any source has supplied one, or nil.
@@ -145,7 +148,10 @@ func (s *store) countMissing() uint64 {
 	return count
 }
 
-func (s *store) hasCaughtUp() bool { return s.hasFetchedLatest.Load() || s.wasCurrent.Load() }
+// hasCaughtUp waits for every source, because the first to answer may be cut off from the network.
+func (s *store) hasCaughtUp() bool {
+	return s.hasFetchedLatest.Load() && s.unaskedSourceCount.Load() == 0 || s.wasCurrent.Load()
+}
 
 // watchFreshness returns once it has set wasCurrent, or when ctx ends.
 func (s *store) watchFreshness(ctx context.Context, tracker *freshness.Tracker) {
