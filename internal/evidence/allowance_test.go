@@ -346,6 +346,22 @@ func TestNodeThatStaysBehindDoesNotExpelItsOnlyRelay(t *testing.T) {
 	}
 }
 
+func TestNodeThatHasCaughtUpChargesTheAllowanceAgain(t *testing.T) {
+	t.Parallel()
+	c := newFullCluster(t)
+	node := c.nodes[0]
+	c.round = 1000
+	deliverMessage(1, &wire.Certificate{SignedStatement: *c.signCurrentRound(protocol.TypeCommit, 1, 2, 3)}, node)
+	c.runFor(3 * time.Second)
+	c.commitRound(c.listQuorum(false), c.nodes)
+	c.runFor(time.Second)
+	for range 4400 / 16 {
+		c.sendDistantVotes(16, node)
+		c.runFor(time.Second)
+	}
+	require.NotEmpty(t, node.stored.Expulsions)
+}
+
 func TestNodeThatIsBehindStillExpelsAFlooder(t *testing.T) {
 	c := newFullCluster(t)
 	node := c.nodes[0]

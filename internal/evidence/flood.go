@@ -37,10 +37,16 @@ type floodMeter struct {
 	// retainedQuota is replaced with each member set.
 	retainedQuota *admission.Quota
 	senders       map[protocol.MemberID]*floodState
-	// aheadUntil holds, for each member, aheadTimeout after its latest statement about a later member set or a round far ahead.
-	aheadUntil map[protocol.MemberID]time.Duration
-	// certifiedAheadUntil is aheadTimeout after the latest check of a valid certificate about a round far ahead.
-	certifiedAheadUntil time.Duration
+	// sentAhead holds each member's latest statement far ahead of the node, and certifiedAhead the latest such certificate that was verified, or nil.
+	sentAhead      map[protocol.MemberID]*aheadMark
+	certifiedAhead *aheadMark
+}
+
+// aheadMark counts until its time, or until the node has reached its subject.
+type aheadMark struct {
+	until time.Duration
+	// subject has the number of the node's next member set if the statement's is unknown.
+	subject subject
 }
 
 type floodState struct {
@@ -54,26 +60,32 @@ func (meter *floodMeter) isExpelled(now time.Duration, id protocol.MemberID) boo
 	return state != nil && now < state.expelledUntil
 }
 
-// noteAhead takes the sender of a statement far ahead of the node. It reports whether more than f members have lately sent or signed one.
+// noteAhead takes the sender and the subject of a statement far ahead of the node. It reports whether more than f members have lately sent or signed one.
 // One of those is honest, so the node is behind, and such statements are an honest member's ordinary ones.
-func (meter *floodMeter) noteAhead(sender protocol.MemberID) (isNodeBehind bool) {
+func (meter *floodMeter) noteAhead(sender protocol.MemberID, s subject) (isNodeBehind bool) {
 	latest := meter.proofs.latest
 	if latest.MemberSet.FindMember(sender) != nil {
-		meter.aheadUntil[sender] = meter.now + aheadTimeout
+		meter.sentAhead[sender] = &aheadMark{meter.now + aheadTimeout, s}
 	}
-	return meter.now < meter.certifiedAheadUntil || len(meter.aheadUntil) > protocol.ComputeFaultLimit(latest.GetMemberCount())
+	return meter.certifiedAhead != nil || len(meter.sentAhead) > protocol.ComputeFaultLimit(latest.GetMemberCount())
 }
 
 // noteVerified takes a record whose check has succeeded. A node that is no collector may hear only from its relays, which send certificates.
 func (meter *floodMeter) noteVerified(r *record) {
 	if r.verifier == meter.proofs.latest && r.statement.Type.IsVote() && r.verified.IsCertificate() && meter.proofs.chain.computeDistance(r.getSubject()) > recentDistance {
-		meter.certifiedAheadUntil = meter.now + aheadTimeout
+		meter.certifiedAhead = &aheadMark{meter.now + aheadTimeout, r.getSubject()}
 	}
 }
 
 // expireAhead runs once in a tick.
 func (meter *floodMeter) expireAhead() {
-	maps.DeleteFunc(meter.aheadUntil, func(_ protocol.MemberID, until time.Duration) bool { return until <= meter.now })
+	isExpired := func(mark *aheadMark) bool {
+		return mark.until <= meter.now || mark.subject.setNumber <= meter.proofs.latest.MemberSet.Number && meter.proofs.chain.computeDistance(mark.subject) <= 0
+	}
+	maps.DeleteFunc(meter.sentAhead, func(_ protocol.MemberID, mark *aheadMark) bool { return isExpired(mark) })
+	if meter.certifiedAhead != nil && isExpired(meter.certifiedAhead) {
+		meter.certifiedAhead = nil
+	}
 }
 
 // chargeRetained counts an entry of sender about a recent round that no certificate covers.

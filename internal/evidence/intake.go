@@ -89,7 +89,7 @@ func (in *intake) isOwn(signed *protocol.SignedStatement) bool {
 func (in *intake) addReceived(received *Received) {
 	verifier, err := in.config.Trust.FindVerifier(received.Statement.MemberSetHash)
 	if err != nil {
-		in.addUnknown(received, !in.isNodeBehind(received.From))
+		in.addUnknown(received, !in.isNodeBehind(received.From, subject{setNumber: in.proofs.latest.MemberSet.Number + 1}))
 		return
 	}
 	s := getSubject(verifier, &received.Statement)
@@ -136,13 +136,13 @@ func (in *intake) chargeEntry(sender protocol.MemberID) {
 func (in *intake) isMetered() bool { return in.source != SourceDelayed && in.source != sourceRestored }
 
 // isNodeBehind takes the sender of a statement far ahead of the node, and reports whether that is as usual as one about a recent round.
-func (in *intake) isNodeBehind(sender protocol.MemberID) bool {
-	return in.source != sourceUploaded && in.isMetered() && in.floods.noteAhead(sender)
+func (in *intake) isNodeBehind(sender protocol.MemberID, s subject) bool {
+	return in.source != sourceUploaded && in.isMetered() && in.floods.noteAhead(sender, s)
 }
 
 // isUsual reports whether an honest sender's unrequested statements can be about s. maxDistance is that of the recent rounds.
 func (in *intake) isUsual(sender protocol.MemberID, s subject, maxDistance int64) bool {
-	return in.chain.isWithin(s, maxDistance) || in.chain.computeDistance(s) > 0 && in.isNodeBehind(sender)
+	return in.chain.isWithin(s, maxDistance) || in.chain.computeDistance(s) > 0 && in.isNodeBehind(sender, s)
 }
 
 func (in *intake) chargeAllowance(sender protocol.MemberID) {

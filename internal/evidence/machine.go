@@ -102,7 +102,7 @@ func New(config Config) *Machine {
 	m.store = newStore(env, m.chain)
 	m.proofs = &proofTable{environment: env, chain: m.chain, proved: make(map[uint32]protocol.Bitmap)}
 	m.retention = &retention{environment: env, store: m.store, proofs: m.proofs}
-	m.floods = &floodMeter{environment: env, proofs: m.proofs, senders: make(map[protocol.MemberID]*floodState), aheadUntil: make(map[protocol.MemberID]time.Duration)}
+	m.floods = &floodMeter{environment: env, proofs: m.proofs, senders: make(map[protocol.MemberID]*floodState), sentAhead: make(map[protocol.MemberID]*aheadMark)}
 	m.announcer = newAnnouncer(env, m.chain, m.store, m.proofs)
 	m.detector = &detector{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, announcer: m.announcer, floods: m.floods,

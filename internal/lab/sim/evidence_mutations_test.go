@@ -108,7 +108,7 @@ var evidenceMutations = []struct{ name, fileName, format, original, testName str
 	{"backlog near its round", "machine.go", omittedCall, "m.announcer.announceNearBacklog()", "TestBackloggedClaimIsAnnouncedAgainOnceItsRoundIsNear"},
 	{"stored uploads", "machine_input.go", omittedCall, "m.HandleCarried(now, sourceUploaded, from, list)", "TestOneUploadMeetsALaterExpectedStatementAtAnyMember"},
 	{"allowance of a sender", "flood.go", forcedTrue, "excess <= 0", "TestFlooderLosesItsLinksBeforeItsHalf"},
-	{"node that is behind", "intake.go", forcedFalse, "in.floods.noteAhead(sender)", "TestNodeThatStaysBehindExpelsNobodyUnlessAllSendersMayBeFaulty"},
+	{"node that is behind", "intake.go", forcedFalse, "in.floods.noteAhead(sender, s)", "TestNodeThatStaysBehindExpelsNobodyUnlessAllSendersMayBeFaulty"},
 	{"old entries of other senders", "quota.go", "%s || true", "o.entryCount <= minEntryCount", "TestEntriesOverADayOldMakeRoomDownToHalfOfTheirQuota"},
 	{"deferred entries", "relayed.go", forcedFalse, "len(held) >= maxSubjectEntryCount", "TestForgedSumsOfOneRoundAreDeletedWithoutAConviction"},
 	{"deletion of deferred forgeries", "relayed.go", omittedCall, "in.store.removeEntry(sender, key)", "TestForgedSumsOfOneRoundAreDeletedWithoutAConviction"},
