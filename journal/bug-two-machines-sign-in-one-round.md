@@ -26,6 +26,7 @@ a match that was revoked within 8 s, rounds and replies from liars, a late grant
 - A member whose round was not reserved abstained after 500 ms. When liars hastened the rounds of a slow network, that spoiled every long attempt (`sim.HastenedSkipCertificatesDoNotStopSlowNetwork`).
   It now abstains only if its own reservations have run out too, so that two members who need each other's can continue.
 - A liar claimed to be a witness with ballot 0 before it was asked, and so voided the log's ballot (`sim.MoveSeeds`). Only the ballots of the current recovery count.
+- One member held a rival's ballot from the next round, and the requester rose towards it by 17 in each request (1 of 500 seeds with moves). One claim now raises a ballot by up to four rounds (`restart.BallotExceedsThatOfSingleMemberWithinLimit`).
 - A stalled cluster took seconds for each reserved round. Members now abstain at once after an abstention certificate, up to the horizon of a member that they have witnessed, and send the abstention to those with a lost log.
 - The signer's timeout for a horizon that it had passed on is gone. At a period over 7 s it voided the open batch after every clean failover, as a further model found (`guard.SignerKeepsHorizonThatItHasGranted`).
 

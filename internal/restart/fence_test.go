@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,4 +86,20 @@ func TestWitnessCountsOnlyWithRoundOfItsFencingReply(t *testing.T) {
 	require.False(t, fence.HasWitnesses() || fence.HasVotingWitnesses())
 	fence.state.Round = 5
 	require.True(t, fence.HasWitnesses() && fence.HasVotingWitnesses())
+}
+
+// One honest member can hold the ballot of an abandoned attempt from a later round. A faulty one claims the highest of all.
+func TestBallotExceedsThatOfSingleMemberWithinLimit(t *testing.T) {
+	const abandonedBallot = 40 << ballotShift
+	fence := newGenesisFence(4, new(fakeLog))
+	ballot := fence.SelectBallot(0)
+	fence.state.Round = 38
+	fence.AddReply(1, Reply{Round: 1, Reservation: protocol.Reservation{RivalBallot: abandonedBallot}})
+	require.Greater(t, fence.SelectBallot(ballot), uint64(abandonedBallot))
+
+	fence.AddReply(1, Reply{Round: 1, Reservation: protocol.Reservation{RivalBallot: math.MaxUint64}})
+	for range 100_000 {
+		ballot = fence.SelectBallot(ballot)
+	}
+	require.True(t, IsBallotPlausible(ballot, fence.state.Round))
 }

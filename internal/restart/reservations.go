@@ -25,8 +25,8 @@ const (
 	maxRenewalInterval = 48
 	// A ballot is at least the round of its request shifted by ballotShift, so that it exceeds those of earlier rounds.
 	ballotShift = 16
-	// maxBallotStep bounds what the claim of a single member adds to a ballot.
-	maxBallotStep = 16
+	// The claim of a single member raises a ballot to that of claimedRoundCount rounds ahead, and from there by maxBallotStep in each request.
+	claimedRoundCount, maxBallotStep = 4, 16
 	// maxBallotLead is the number of rounds by which a ballot may be ahead of its receiver. It bounds the time for which a compromised node can lock its member out.
 	maxBallotLead = 1024
 )
@@ -166,7 +166,7 @@ func (f *Fence) SelectBallot(previous uint64) uint64 {
 	rivals := f.reservations.listFields(func(reservation protocol.Reservation) uint64 { return reservation.RivalBallot })
 	ballot := max(previous, selectHighest(rivals, protocol.ComputeFaultLimit(f.state.Verifier.GetMemberCount())+1)+1)
 	if highest := selectHighest(rivals, 1); highest >= ballot {
-		return min(highest, ballot+maxBallotStep) + 1
+		return min(highest, max(ballot+maxBallotStep, (f.state.Round+claimedRoundCount)<<ballotShift)) + 1
 	}
 	return ballot
 }
