@@ -37,6 +37,8 @@ type member struct {
 	isLogIncomplete bool
 	// isUnconfirmed is set from a start without a marker until the log is confirmed.
 	isUnconfirmed bool
+	// confirmedSetNumber is the latest member set in which the log on disk was confirmed.
+	confirmedSetNumber uint32
 	// openCount makes each log nonce of the member distinct.
 	openCount uint64
 	// isAtRisk is set once the member has met a fault that no protocol can mask.
@@ -141,8 +143,10 @@ func (p *process) isNonceRecorded() bool {
 		if peer == p.member || !peer.isHonest() || len(peer.processes) == 0 || !peer.isInOffice() {
 			return false
 		}
-		record := peer.processes[0].signer.GetNonceRecords().GetRecord(p.id)
-		return record != signer.RecordEmpty && !p.signer.AcceptsRecord(record)
+		records := peer.processes[0].signer.GetNonceRecords()
+		record := records.GetRecord(p.id)
+		_, rivalBallot := records.GetBallots(p.id).GetValues(p.signer.GetLogNonce())
+		return record != signer.RecordEmpty && !p.signer.AcceptsRecord(record) || rivalBallot != 0 && rivalBallot >= p.signer.GetBallot()
 	})
 }
 

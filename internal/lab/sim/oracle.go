@@ -404,8 +404,13 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	if p.pausedUntil > o.simulation.disturbedUntil || !p.canVote() && p.isInOffice() {
 		o.simulation.recordDisturbance(0)
 	}
-	if o.checkConfirmation(p); p.status.State == consensus.StateVoting && p.engine.GetLogState() == restart.LogConfirmed {
-		p.confirmedAt = o.simulation.now
+	if o.checkConfirmation(p); p.engine.GetLogState() == restart.LogConfirmed {
+		if p.storage == p.disk {
+			p.isUnconfirmed, p.confirmedSetNumber = false, p.status.SetNumber
+		}
+		if p.status.State == consensus.StateVoting {
+			p.confirmedAt = o.simulation.now
+		}
 	}
 	if p.isLogIncomplete {
 		o.trackRecovery(p)
@@ -419,9 +424,6 @@ func (o *oracle) isHeadAboveFloor(p *process) bool {
 }
 
 func (o *oracle) trackRecovery(p *process) {
-	if p.isUnconfirmed && p.storage == p.disk && p.engine.GetLogState() == restart.LogConfirmed {
-		p.isUnconfirmed = false
-	}
 	if past := &o.histories[p.id]; p.status.State == consensus.StateVoting && past.highestRound > past.lostRound {
 		// A later recovery does not excuse a conflict, even while the member still counts among the f.
 		p.isLogIncomplete, past.isRolledBack = !o.isHeadAboveFloor(p), false

@@ -120,7 +120,11 @@ func (s *Simulation) scheduleOperators(deadline time.Duration) {
 	}
 	s.schedule(operatorDelay, func() {
 		for _, m := range s.members {
-			if !m.isFaulty() && len(m.processes) == 1 && m.processes[0].needsOperator() {
+			if m.isFaulty() || len(m.processes) != 1 {
+				continue
+			}
+			if stall := m.processes[0].findListedStall(); stall != "" {
+				s.counts["recover for "+string(stall)]++
 				m.acceptRisk()
 			}
 		}
@@ -128,14 +132,49 @@ func (s *Simulation) scheduleOperators(deadline time.Duration) {
 	})
 }
 
-// needsOperator reports whether p waits for the documented reason: since its reboot, or since a start whose nonce
-// is not recorded, fewer than a quorum of others have replied, or have abstained with it.
-func (p *process) needsOperator() bool {
+// listedStall names a known issue whose remedy is the command recover.
+type listedStall string
+
+const (
+	stallAfterReboot      listedStall = "RebootedMemberStallsBareQuorum"
+	stallWithMissingMatch listedStall = "MissingMatchStallsBareQuorum"
+	stallAfterReplacement listedStall = "MemberAbsentAtReplacementStallsBareQuorum"
+)
+
+// findListedStall returns the known issue whose whole precondition holds for p, or "". In each, p has a cause for its
+// recovery and reports the documented reason, and fewer than a quorum of others have replied, or have abstained with it.
+func (p *process) findListedStall() listedStall {
 	o := p.simulation.oracle
 	abstention := protocol.Statement{Type: protocol.TypeAbstain, MemberSetHash: p.getTrustStore().GetVerifier(p.status.SetNumber).MemberSetHash, Round: p.status.Round}
 	lacksReplies := p.replies.countReplies(p.replies.latest, p.status.Round) < o.quorumSize
 	lacksAbstentions := o.voters[abstention].Contains(int(p.id)) && o.voters[abstention].CountMembers() <= o.quorumSize
-	return p.hasCauseForRecovery() && (p.isUnconfirmed || !p.isNonceRecorded()) && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && (lacksReplies || lacksAbstentions)
+	switch {
+	case !p.hasCauseForRecovery() || p.status.Reason != consensus.ReasonVoteLogUnconfirmed || !lacksReplies && !lacksAbstentions:
+	case p.isUnconfirmed:
+		return stallAfterReboot
+	case !p.isNonceRecorded():
+		return stallWithMissingMatch
+	case p.lacksMembersOfEarlierSet():
+		return stallAfterReplacement
+	}
+	return ""
+}
+
+// lacksMembersOfEarlierSet reports whether too few honest members remain of a set since the log of p was last confirmed, so that even all their matches cannot confirm it.
+func (p *process) lacksMembersOfEarlierSet() bool {
+	s, firstNumber := p.simulation, p.confirmedSetNumber
+	if verifier := s.oracle.verifiers[p.signer.GetConfirmedSet()]; verifier != nil {
+		firstNumber = max(firstNumber, verifier.MemberSet.Number)
+	}
+	current := s.oracle.sets[p.status.SetNumber]
+	// All sets have the same size, so each needs q-1 matches.
+	return slices.ContainsFunc(s.oracle.sets[min(firstNumber, current.Number):current.Number], func(earlier *protocol.MemberSet) bool {
+		remaining := s.listMembers(func(m *member) bool {
+			return m != p.member && m.isHonest() && earlier.FindMember(m.id) != nil && current.FindMember(m.id) != nil
+		})
+		isNamed := p.id < s.oracle.sets[earlier.Number+1].NextMemberID
+		return isNamed && len(remaining) < s.oracle.quorumSize-1
+	})
 }
 
 // hasCauseForRecovery reports whether p has started, been paused, seen a clock step or been cut off since shortly before it last voted with a confirmed log.
