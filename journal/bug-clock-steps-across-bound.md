@@ -13,5 +13,8 @@ The oracle now requires an instant at which each voter's clock was within the bo
 
 **Cost.** Such a step costs an attempt.
 
-**Open.** Clocks that step into the bound and out again, one after another, certify a time that their median never showed, as they would under the rule of 0fbfac0.
-A signer cannot read the other clocks at the instant at which it signs, and each could be right exactly when it is read, so no fix exists. `sim.KnownIssueClocksEnterTimeBoundInTurnDuringVote` shows it.
+**Clocks that enter the bound in turn.** Clocks that stepped into the bound and out again, one after another, still certified a time that their median never came within 310 ms of.
+The argument that no fix exists had overlooked the monotonic clock, which shows each step between two readings. A member now holds the header against the slowest and the fastest of its clock's offsets in that attempt (`sim.ClocksThatEnterTimeBoundInTurnDoNotWidenIt`).
+A correction of the clock can cost that attempt.
+
+**Open.** A signer cannot know what its clock does after it has signed, and each clock could be right exactly when it is read. `sim.KnownIssueClocksAreWrongBetweenReadings` shows it.

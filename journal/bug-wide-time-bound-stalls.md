@@ -12,6 +12,6 @@
 
 **What remains.** Version 1 is unchanged: `KnownIssueWideBoundOfVersion1StretchesStalls`.
 
-**Cost.** A quorum whose clocks span much of a wide bound needs more attempts for a batch: `KnownIssueSlowClockWithinWideBoundSlowsBareQuorum`.
+**Cost.** A quorum whose clocks span much of a wide bound needs more attempts for [its first batch](bug-slow-clock-slows-bare-quorum.md).
 
 **Tests.** `sim.WideTimeBoundStretchesNoTimeout` (61 s without the fix), `sim.FastCoordinatorHoldsNoBatchForHalfAWideBound` (30 s), `sim.QuorumThatSpansAWideBoundCertifiesBatches`.

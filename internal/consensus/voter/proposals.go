@@ -156,7 +156,9 @@ func (v *Voter) PrepareProposal() (isUnjustified bool) {
 	}
 	isAccepted := header.Round == m.Round && v.checkNewHeader(current) || header.Round != m.Round && v.pacemaker.IsCommitWaitOver()
 	if isAccepted && header.Batch <= max(v.MaxPreparedBatch, m.Head.Header.Batch) {
-		v.votes.preparedIn = current
+		if v.votes.preparedIn = current; header.Round == m.Round {
+			v.lastPrepared = current
+		}
 		v.pacemaker.NoteRequested(protocol.TypePrepare, m.Round)
 		m.RequestSignature(m.BuildPrepareRequest(current.Proposal))
 	}
@@ -193,13 +195,42 @@ func (v *Voter) checkNewHeader(current *attempt) bool {
 	return verdict == payload.VerdictValid && current.isReached
 }
 
+func (current *attempt) noteOrigin(origin time.Time) {
+	if current.minOrigin.IsZero() || origin.Before(current.minOrigin) {
+		current.minOrigin = origin
+	}
+	if origin.After(current.maxOrigin) {
+		current.maxOrigin = origin
+	}
+}
+
+// keepAdvance follows a new head. A quorum that needs this member's slow clock would otherwise fail as many attempts at each batch.
+// Only a grown allowance starts that, and the first batch within the base allowance ends it, so a faulty coordinator keeps nothing from an honest one.
+func (v *Voter) keepAdvance() {
+	m, prepared, wasKept := v.member, v.lastPrepared, v.keptAdvanceMillis > 0
+	v.keptAdvanceMillis, v.lastPrepared = 0, nil
+	if prepared == nil || prepared.Proposal.GetStatement().HeaderHash != m.Head.Hash {
+		return
+	}
+	header := m.Head.Header
+	base := safety.NewTimeRule(m.GetParameters(), 1, 0).AllowanceMillis
+	hasGrown := safety.NewTimeRule(m.GetParameters(), header.Round-header.ParentRound, 0).AllowanceMillis > base
+	if (wasKept || hasGrown) && prepared.advanceMillis > base+int64(m.GetParameters().RoundLeadMillis) {
+		v.keptAdvanceMillis = prepared.advanceMillis + base
+	}
+}
+
 // checkTime takes the readings of the wall clock that are still due, and returns the reason if one refuses proposed.
 func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 	m, rule, clock := v.member, v.member.GetTimeRule(), v.member.Now.GetUnixMillis()
-	remaining := time.UnixMilli(proposed - rule.GetMaxAdvanceMillis(proposed)).Sub(time.Unix(0, m.Now.UnixNanos))
+	// The header must also fit the clock as it would read without its steps in this attempt, or steps could admit a time that most clocks never show together.
+	origin := computeOrigin(m.Now)
+	current.noteOrigin(origin)
+	slowest, fastest := current.minOrigin.Add(m.Now.Monotonic), current.maxOrigin.Add(m.Now.Monotonic)
+	remaining := time.UnixMilli(proposed - max(rule.GetMaxAdvanceMillis(proposed), min(rule.MaxErrorMillis, v.keptAdvanceMillis))).Sub(slowest)
 	if !current.isFresh {
 		switch anchor := current.Anchor.TimeUnixMillis; {
-		case rule.FitsAnchor(proposed, min(anchor, clock)) && rule.IsFresh(proposed, max(anchor, clock)):
+		case rule.FitsAnchor(proposed, min(anchor, slowest.UnixMilli())) && rule.IsFresh(proposed, max(anchor, fastest.UnixMilli())):
 		case proposed == rule.SlotStartUnixMillis && !safety.IsAtMostAfter(proposed, clock, rule.GetMaxSpan()),
 			!safety.IsAtMostAfter(proposed, clock, rule.MaxErrorMillis+m.GetMaxAllowanceMillis()):
 			// No delay explains a time from the future, except that a coordinator postdates a late header by up to its own allowance.
@@ -207,10 +238,9 @@ func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 		default:
 			return ReasonNetworkDelay
 		}
-		current.isFresh = true
+		current.isFresh, current.advanceMillis = true, proposed-clock
 	}
 	// A late reading is beyond the bound too, but only a forward step lets the clock get there without passing through it.
-	origin := computeOrigin(m.Now)
 	if !current.isReached && !rule.IsFresh(proposed, clock) && origin.Sub(current.clockOrigin).Milliseconds() >= rule.MaxErrorMillis {
 		return ReasonClockDisagreement
 	}

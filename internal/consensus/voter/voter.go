@@ -25,6 +25,10 @@ type attempt struct {
 	isFresh, isReached bool
 	// clockOrigin is the wall time of the monotonic clock's zero at the latest reading.
 	clockOrigin time.Time
+	// minOrigin and maxOrigin bound that time over the attempt. They differ if the wall clock has stepped.
+	minOrigin, maxOrigin time.Time
+	// advanceMillis is how far the header's time was ahead of the clock at the first reading.
+	advanceMillis int64
 	// refusal is set when the member will not prepare this coordinator's proposal.
 	refusal local.Reason
 	endedAt time.Duration
@@ -64,6 +68,10 @@ type Voter struct {
 	// IsArchiveFailing extends that limit to skip votes, whose certificates the member could not store either.
 	IsArchiveFailing bool
 
+	// keptAdvanceMillis is how far a header may be ahead of the clock in any attempt, because the latest batch was as far ahead. It is usually 0.
+	keptAdvanceMillis int64
+	// lastPrepared is the latest attempt in which the member prepared a new header, or nil.
+	lastPrepared *attempt
 	// disagreementRound is the latest round that failed with ReasonClockDisagreement.
 	disagreementRound uint64
 
@@ -96,6 +104,7 @@ func (v *Voter) StartAttempt(isNewRound, isNewBatch bool) {
 	}
 	if isNewBatch {
 		v.TimeFailure, v.HasFailedProposal = "", false
+		v.keepAdvance()
 		v.Clock.ConfirmClock(v.member.Now, v.member.Head.Header.TimeUnixMillis)
 	}
 }
@@ -121,6 +130,7 @@ func (v *Voter) GetRefusal() local.Reason { return v.attempt.refusal }
 
 // TakeAnchor requests this member's anchor, once in each round that allows a new header.
 func (v *Voter) TakeAnchor() {
+	v.attempt.noteOrigin(computeOrigin(v.member.Now))
 	v.takeChainedAnchor()
 	if v.attempt.isAnchorRequested || !v.pacemaker.Slot.IsOpen || !v.member.FindJustification().CanExtend || !v.mayAnchor() {
 		return

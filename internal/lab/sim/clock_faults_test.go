@@ -84,16 +84,28 @@ func TestQuorumThatSpansAWideBoundCertifiesBatches(t *testing.T) {
 	require.Less(t, measureLongestGap(t, s, 5*time.Minute), 2*time.Minute)
 }
 
-// Expected failure: version 2 reaches the allowance that the slow clock needs only after several attempts at each batch.
-func TestKnownIssueSlowClockWithinWideBoundSlowsBareQuorum(t *testing.T) {
+// measureGapsWithSlowClock returns the longest gap of a bare quorum in the 20 s after one clock has fallen 3 s behind, and the longest afterwards.
+func measureGapsWithSlowClock(t *testing.T, format protocol.Format) (firstGap, laterGap time.Duration) {
+	s := startCluster(t, newWideBoundScenario(format))
+	s.members[1].setClockOffset(-3 * time.Second)
+	s.members[0].killProcesses(false)
+	return measureLongestGap(t, s, 20*time.Second), measureLongestGap(t, s, 2*time.Minute)
+}
+
+func TestSlowClockWithinWideBoundCostsBareQuorumOnlyItsLag(t *testing.T) {
 	t.Parallel()
-	measureGap := func(format protocol.Format) time.Duration {
-		s := startCluster(t, newWideBoundScenario(format))
-		s.members[1].setClockOffset(-3 * time.Second)
-		s.members[0].killProcesses(false)
-		return measureLongestGap(t, s, 2*time.Minute)
-	}
-	knownissue.RequireReproduced(t, measureGap(protocol.FormatV2) > measureGap(protocol.FormatV1)*3/2)
+	_, expectedGap := measureGapsWithSlowClock(t, protocol.FormatV1)
+	_, gap := measureGapsWithSlowClock(t, protocol.FormatV2)
+	require.Less(t, gap, expectedGap*5/4)
+}
+
+// Expected failure: version 2 reaches the allowance that the slow clock needs only after several attempts at the first batch.
+func TestKnownIssueSlowClockWithinWideBoundDelaysFirstBatch(t *testing.T) {
+	t.Parallel()
+	expectedGap, _ := measureGapsWithSlowClock(t, protocol.FormatV1)
+	gap, _ := measureGapsWithSlowClock(t, protocol.FormatV2)
+	require.Less(t, gap, 2*expectedGap)
+	knownissue.RequireReproduced(t, gap > expectedGap*3/2)
 }
 
 func TestStaleHeadersOfLiarsHideNoClockDisagreement(t *testing.T) {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -54,53 +56,60 @@ func requireNoVoteAcrossTimeBound(t *testing.T, leadMillis uint32) {
 	require.LessOrEqual(t, measureMinError(time.Second), defaultTimeBound)
 }
 
-// From the proposal to the commit, at most one of four clocks is within the bound at any instant, and the others are slow.
-// Each is right when it is read, so the median's error exceeds the time bound, but by no more than one clock's steps.
-func TestClockStepsDuringVoteWidenTimeBoundByTheirSum(t *testing.T) {
-	runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
-		minError, maxStepSum := measureTimeErrorAfterSteps(t, leadMillis)
-		require.LessOrEqual(t, minError, defaultTimeBound+maxStepSum)
-	})
-}
-
-func TestKnownIssueClocksEnterTimeBoundInTurnDuringVote(t *testing.T) {
-	runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
-		minError, _ := measureTimeErrorAfterSteps(t, leadMillis)
-		knownissue.RequireReproduced(t, minError > defaultTimeBound)
-	})
-}
-
-func measureTimeErrorAfterSteps(t *testing.T, leadMillis uint32) (minError, maxStepSum time.Duration) {
-	s, earlyOffset := startWithAnchorsInTransit(leadMillis)
-	slowOffset := s.getLead() - 500*time.Millisecond
-	batch, steppedAt := s.oracle.getCommittedCount()+1, s.now
-	for _, m := range s.members {
-		m.setClockOffset(earlyOffset)
-	}
-	s.runFor(35 * time.Millisecond)
-	for _, m := range s.members {
-		m.setClockOffset(slowOffset)
-	}
-	for _, m := range s.members[1:] {
-		m.setClockOffset(s.getLead())
-		m.processes[0].scheduleDelivery(0, &wire.Message{Body: new(wire.Status)})
-		s.runFor(20 * time.Millisecond)
-		m.setClockOffset(slowOffset)
-	}
-	s.runFor(100 * time.Millisecond)
+// measureMedianError runs s until batch is committed. It returns the least distance of the median clock from the certified time since the proposal.
+func measureMedianError(t *testing.T, s *Simulation, batch uint64) time.Duration {
+	require.True(t, s.runUntil(5*time.Second, func() bool { return s.oracle.getCommittedCount() >= batch }))
 	requireNoViolation(t, s)
-	require.Equal(t, batch, s.oracle.getCommittedCount())
-	header := s.oracle.chain[batch].header
-	require.Greater(t, s.oracle.proposals[header.ComputeHash()].proposedAt, steppedAt)
-	maxMedianReading := max(steppedAt+35*time.Millisecond+earlyOffset, s.now+slowOffset)
-	for _, m := range s.members {
-		var stepSum time.Duration
-		for index, change := range m.clockHistory[1:] {
-			if change.since > s.oracle.proposals[header.ComputeHash()].proposedAt {
-				stepSum += (change.offset - m.clockHistory[index].offset).Abs()
+	header, minError := s.oracle.chain[batch].header, time.Hour
+	for instant := s.oracle.proposals[header.ComputeHash()].proposedAt; instant <= s.now; instant += 100 * time.Microsecond {
+		var readings []time.Duration
+		for _, m := range s.members {
+			index := sort.Search(len(m.clockHistory), func(index int) bool { return m.clockHistory[index].since > instant })
+			readings = append(readings, instant+m.clockHistory[index-1].offset)
+		}
+		slices.Sort(readings)
+		minError = min(minError, (readings[len(readings)/2] - s.oracle.convertTime(header.TimeUnixMillis)).Abs())
+	}
+	return minError
+}
+
+// At most one of four clocks is within the bound at any instant, and the others are slow. The monotonic clock shows each member its steps.
+func TestClocksThatEnterTimeBoundInTurnDoNotWidenIt(t *testing.T) {
+	runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
+		s, earlyOffset := startWithAnchorsInTransit(leadMillis)
+		batch, slowOffset := s.oracle.getCommittedCount()+1, s.getLead()-500*time.Millisecond
+		for _, m := range s.members {
+			m.setClockOffset(earlyOffset)
+		}
+		s.runFor(35 * time.Millisecond)
+		for _, m := range s.members {
+			m.setClockOffset(slowOffset)
+		}
+		for _, m := range s.members[1:] {
+			m.setClockOffset(s.getLead())
+			m.processes[0].scheduleDelivery(0, &wire.Message{Body: new(wire.Status)})
+			s.runFor(20 * time.Millisecond)
+			m.setClockOffset(slowOffset)
+		}
+		require.LessOrEqual(t, measureMedianError(t, s, batch), defaultTimeBound)
+	})
+}
+
+// Expected failure: each clock is right whenever it is read, so all inputs equal those of a run with right clocks. The excess is at most the step.
+func TestKnownIssueClocksAreWrongBetweenReadings(t *testing.T) {
+	const step = time.Second
+	runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
+		s, _ := startWithAnchorsInTransit(leadMillis)
+		for _, m := range s.members {
+			p := m.processes[0]
+			p.wake = func() {
+				m.setClockOffset(0)
+				p.handleWake()
+				m.setClockOffset(-step)
 			}
 		}
-		maxStepSum = max(maxStepSum, stepSum)
-	}
-	return s.oracle.convertTime(header.TimeUnixMillis) - maxMedianReading, maxStepSum
+		minError := measureMedianError(t, s, s.oracle.getCommittedCount()+2)
+		require.LessOrEqual(t, minError, defaultTimeBound+step)
+		knownissue.RequireReproduced(t, minError > defaultTimeBound)
+	})
 }
