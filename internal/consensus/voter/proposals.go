@@ -156,7 +156,8 @@ func (v *Voter) PrepareProposal() (isUnjustified bool) {
 	}
 	isAccepted := header.Round == m.Round && v.checkNewHeader(current) || header.Round != m.Round && v.pacemaker.IsCommitWaitOver()
 	if isAccepted && header.Batch <= max(v.MaxPreparedBatch, m.Head.Header.Batch) {
-		if v.votes.preparedIn = current; header.Round == m.Round {
+		v.votes.preparedIn = current
+		if header.Round == m.Round {
 			v.lastPrepared = current
 		}
 		v.pacemaker.NoteRequested(protocol.TypePrepare, m.Round)

@@ -101,7 +101,7 @@ var mutations = []mutation{
 	newMutation("held_commit_vote", "", "none", disableCondition("internal/consensus/voter/early.go", "hold > 0")),
 	newMutation("later_slot", "parent_slot_time", "none",
 		disableCondition(votesPath, "actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header)")),
-	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, min(anchor, clock)) && ", ""}),
+	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, min(anchor, slowest.UnixMilli())) && ", ""}),
 	newMutation("unmeasured_queueing", "future_proposal", "clock_step",
 		substitution{"internal/consensus/local/queueing.go", "min(anchorQueueCount*", "max(anchorQueueCount*"}),
 	newMutation("unmeasured_lateness", "future_proposal", "clock_step",
@@ -111,7 +111,7 @@ var mutations = []mutation{
 	newMutation("unmeasured_round_trip", "future_proposal", "clock_step",
 		substitution{"internal/consensus/local/timeouts.go", "m.quorumRoundTrip.Milliseconds()", "maxUnconfirmedRoundTrip.Milliseconds()"}),
 	newMutation("base_attempts", "future_proposal", "clock_step", substitution{timePath, "max(attempt, baseAttemptCount)-baseAttemptCount", "attempt"}),
-	newMutation("own_clock", "stale_proposal", "clock_step", substitution{proposalsPath, " && rule.IsFresh(proposed, max(anchor, clock))", ""}),
+	newMutation("own_clock", "stale_proposal", "clock_step", substitution{proposalsPath, "rule.IsFresh(proposed, max(anchor, fastest.UnixMilli()))", "!fastest.IsZero()"}),
 	newMutation("clock_wait", "", "", substitution{proposalsPath, "VerdictValid && current.isReached", "VerdictValid"}),
 
 	newMutation("ticket_proof", "forged_ticket", "none",
