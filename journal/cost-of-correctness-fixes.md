@@ -2,8 +2,12 @@
 
 Each pair of commits alternated on an idle 32-core host, three runs each.
 
-**Voting**, commit 17acfa53: `laketon-lab bench --members 300 --duration 15s`, healthy and with `--dead 99`. The table is in [Performance](../docs/performance.md#one-host).
-Every range overlaps that of a5c6ce3f, so three runs show no cost. A node has about 2 MB more resident memory.
+**Voting**, commit 17acfa53: `laketon-lab bench --members 300 --duration 15s`, healthy and with `--dead 99`.
+Every range overlapped that of a5c6ce3f: a healthy p99 of 69, 50 and 62 ms against 58, 60 and 63, and 9.0 to 10.1 ms of CPU against 9.0 to 10.1. A node had about 2 MB more resident memory.
+
+**Reserved rounds**, commit f4911bed, by the same commands. The table is in [Performance](../docs/performance.md#one-host).
+The waits overlap those of a5c6ce3f. The median CPU time of a member rose by 21% if healthy and by 12% with 99 dead, and a node has 3 MB more memory.
+After the power loss described below, the last member was current in 6.1, 6.3 and 6.2 s, against 6.2, 4.9 and 5.8. Then 5, 5 and 6 slots were missed, against 4, 1 and 4.
 
 At ab507afc, [delivery](where-the-time-goes.md) took 27, 30 and 27 ms at p50 and 38, 49 and 38 at p99, against 28, 27 and 27, and 45, 38 and 37.
 
