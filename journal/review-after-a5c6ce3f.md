@@ -35,6 +35,18 @@ With a third silent and a cap of 30%, two of ten seeds had **no batch in 30 s**.
 | Promises | Three rows gained a link to a known issue. "Exactly a quota" became "at least", and the backlog's pauses are gone; both promise more. |
 | `StoppingCoordinatorCostsNoTimeout` | A stop may take a lead longer, because the coordinator's round begins that much earlier. It tests twice the offsets. |
 
+## Later changes
+
+The same model read each later change that removed a line of a test, an oracle or a promise. These are weaker, as the price of a fix. The others are as strict.
+
+| Change | Price |
+| --- | --- |
+| [Reserved rounds](bug-two-machines-sign-in-one-round.md) | With `-full-scale`, three limits of the simulator failed, and now include those rounds. A member that reboots or loses its disk votes after 21.6 s instead of 0.6. Beside 99 silent members, two reboots stop batches for 5.2 s instead of 2.2, and a reboot of all for 2.6 s instead of 2.2. At 30 members only the return of a lone rebooted member has a longer limit. |
+| The simulator names each stall for which it runs `recover` | It again excuses that of a member which was absent at a replacement, but only with the known issue's whole precondition. |
+| The evidence table keeps young halves | Other senders can displace an entry that is over a day old. |
+| Distant claims are read without a pause | `NewClaimOvertakesABacklog` no longer limits their traffic. The sender's allowance does. |
+| [No gateway overtakes a silent one](bug-silent-gateway-is-overtaken.md) | A gateway with a full disk now holds back its successor until the firm abandons it. |
+
 ## Faults that no list had
 
 | Fault | Result |

@@ -12,6 +12,7 @@ import (
 
 // The member count is a multiple of 3, so the honest members are one more than a quorum, and no operator acts.
 // Each timeout is the simulated time that skip votes alone take (journal/abstentions.md).
+// With 300 members, a stall after reboots also lasts until abstentions have ended the reserved rounds.
 func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 	rebootMember := func(m *member) {
 		m.killProcesses(true)
@@ -29,8 +30,8 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 		isQuorumLeft bool
 	}{
 		"one reboots":    {rebootMember, 1, 1, 0, 770 * time.Millisecond, true},
-		"two reboot":     {rebootMember, 2, 1, 0, 2570 * time.Millisecond, false},
-		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, 2500 * time.Millisecond, false},
+		"two reboot":     {rebootMember, 2, 1, 0, selectScale(2570*time.Millisecond, 5500*time.Millisecond), false},
+		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, selectScale(2500*time.Millisecond, 2800*time.Millisecond), false},
 		"two pause":      {pauseMember, 2, 1, 30 * time.Second, 2640 * time.Millisecond, false},
 		"rolling reboot": {rebootMember, 1, 8, 0, 1010 * time.Millisecond, true},
 	} {
