@@ -17,6 +17,8 @@ Listed as a known issue without a fix. A model testing second gateways then show
   - Only the abandoning directory knew of the abandonment, and nobody reported for the former address of a moved one, so later gateways waited without end. Both now sign a report for that address. Tests: `AbandonmentAndWaitOutlastDiskOfSuccessor`, `MovedDrainingGatewayKeepsItsRank`.
   - Peers forgot the predecessor at the successor's second start, so one with an empty disk overtook it. They keep it until it has reported.
   - A retired key could invent a predecessor of a running gateway. The renewal at a rotation now settles all earlier records. Test: `RecordsOfRetiredKeyStopNoGateway`.
+  - After a takeover, a gateway reported although the successor that it had displaced had not, and a slow start kept a rank from before another gateway's. Tests: `ThirdGatewayWaitsForOneThatCrashedBeforeTakeover`, `GatewayThatSignsLateIsAwaitedAtNextFailover`.
+  - A gateway that was stopped just after it had signed that it was drained had no connection, and announced nothing. It now dials its peers, until one lists the report. Test: `GatewayThatIsStoppedAtItsLastEntryReleasesSuccessor`.
   - A waiting successor did not report its stop, and peers passed on a stop for only 32 batches. Tests: `CanceledFailoverNeedsNoOption`, `ReportOfStopOutlastsRestartsOfPeers`.
 - **Test:** `gateway.NoEntryOvertakesThoseOfUnreachableGateway`, `gateway.SuccessorWaitsForStoppedDrainingGateway`, `gateway.SigningOutageAcrossRotationKeepsOrder`, `gateway.RandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder`.
   The test of a superseded gateway with a full disk required the overtaking. `gateway.SuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned` replaces it.

@@ -103,7 +103,8 @@ func PrepareExport(ctx context.Context, source Source, request document.ExportRe
 }
 
 // MaxSearchedBatchCount is the longest run of void batches that a bundle includes for the proofs of entries.
-const MaxSearchedBatchCount = 7200
+// The bundle of one batch thus stays below the 1 MiB that the status page reads.
+const MaxSearchedBatchCount = 1200
 
 // includeEntryProofs extends the bundle, at most to checkpointBatch, by the certificates that prove the entries of the requested batches.
 // A proof ends at the first sealed batch whose descriptor has the state after the entry, which follows any number of void ones.

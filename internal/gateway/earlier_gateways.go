@@ -71,11 +71,6 @@ func (order *orderState) needsRefresh() bool {
 	return !order.hasRefreshed || len(order.predecessors) > 0 || order.draining != nil
 }
 
-// awaitsPredecessorOf reports whether a gateway that started before the process of own has not reported.
-func (order *orderState) awaitsPredecessorOf(own *peer.Record) bool {
-	return slices.ContainsFunc(order.predecessors, func(predecessor peer.Record) bool { return predecessor.GetStartBatch() <= own.GetStartBatch() })
-}
-
 // loadOrderState treats a damaged file like an absent one. Only the peers' records then show earlier gateways.
 func (gateway *gateway) loadOrderState() error {
 	order, path := new(orderState), gateway.getPath(earlierGatewaysFileName)
@@ -163,10 +158,10 @@ func (gateway *gateway) removePredecessors(records peer.OwnRecords, hasTimedOut 
 	order := gateway.order
 	isSettled := order.startBatch <= order.settledBatch
 	order.predecessors = slices.DeleteFunc(order.predecessors, func(held peer.Record) bool {
-		if held.Address == gateway.config.PeerAddress || gateway.Peers.HasReported(held) || isSettled && held.GetStartBatch() <= order.settledBatch {
+		if held.Address == gateway.config.PeerAddress || gateway.Peers.HasReported(held) || isSettled && held.Batch <= order.settledBatch {
 			return true
 		}
-		isCovered := held.GetStartBatch() <= order.settledBatch || held.Address == order.startRecord.Address && held.Batch <= order.startRecord.Batch
+		isCovered := held.Batch <= order.settledBatch || held.Address == order.startRecord.Address && held.Batch <= order.startRecord.Batch
 		awaitedOnlyThis := held.Address == order.displacingAddress && slices.ContainsFunc(slices.Concat(records.Secondaries, records.Expired), func(report peer.Record) bool {
 			return report.Address == held.Address && report.Batch > held.Batch && report.Role == peer.RoleAwaiting && !report.HasTLSKey()
 		})
@@ -186,7 +181,7 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 		gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", draining.Address)
 	}
 	order.draining = draining
-	if !isAbandoning && (draining != nil || order.awaitsPredecessorOf(own) || !order.hasRefreshed) {
+	if !isAbandoning && (draining != nil || len(order.predecessors) > 0 || !order.hasRefreshed) {
 		return
 	}
 	// The renewal after a rotation thus covers every record that the retired key can sign.
@@ -199,7 +194,7 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 	isAbandoned := func(held peer.Record) bool {
 		return held.GetStartBatch() <= order.settledBatch && held.Address != own.Address
 	}
-	for _, held := range slices.Concat(order.predecessors, slices.DeleteFunc(records.Expired, func(held peer.Record) bool { return held.Role != peer.RoleDraining })) {
+	for _, held := range slices.Concat(order.predecessors, slices.DeleteFunc(records.Expired, func(held peer.Record) bool { return !held.MayHaveEntries() })) {
 		if isAbandoned(held) && !slices.Contains(order.abandoned, held) {
 			gateway.Logger.Warn("abandoning a silent earlier gateway; post again, in order, what the stream has not shown", "earlier_peer_address", held.Address)
 			order.abandoned = replaceRecord(order.abandoned, held)

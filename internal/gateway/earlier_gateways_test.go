@@ -177,19 +177,29 @@ func TestSuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned(t *testing.T) {
 	})
 }
 
+// The gateway signs that it has drained with the next certificate, which also closes its connections.
 func TestGatewayThatIsStoppedAtItsLastEntryReleasesSuccessor(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		first := c.firms[3]
-		second := first.addGateway(c.TempDir())
-		expected := c.startDrain(first, second)
-		c.waitUntil("the first gateway has drained", func() bool { return first.getStatus().PendingCount == 0 })
-		second.stopGateway()
-		first.stopGateway()
-		time.Sleep(2 * peer.SecondaryBatchCount * period)
-		c.startAndWait(second)
-		second.waitForEmptyQueue()
-		require.Equal(c, expected, second.listFinalKeys(first.member))
-	})
+	for _, hasSigned := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasSigned=", hasSigned), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first := c.firms[3]
+				second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+				expected := c.startDrain(first, second)
+				c.waitUntil("the first gateway has drained", func() bool { return first.getStatus().PendingCount == 0 })
+				second.stopGateway()
+				if hasSigned {
+					setConnected(false)
+					time.Sleep(2 * period)
+					setConnected(true)
+				}
+				first.stopGateway()
+				time.Sleep(2 * peer.SecondaryBatchCount * period)
+				c.startAndWait(second)
+				second.waitForEmptyQueue()
+				require.Equal(c, expected, second.listFinalKeys(first.member))
+			})
+		})
+	}
 }
 
 func TestSigningOutageAcrossRotationKeepsOrder(t *testing.T) {
@@ -297,6 +307,50 @@ func TestGatewayRestartsAfterTakeoverFromCrashedSuccessor(t *testing.T) {
 		second.startGateway()
 		time.Sleep(period)
 		c.checkDrain(first, second, expected)
+	})
+}
+
+func TestThirdGatewayWaitsForOneThatCrashedBeforeTakeover(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		third := second.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		second.stopGateway()
+		first.stopGateway()
+		first.startGateway()
+		time.Sleep(20 * period)
+		third.startGateway()
+		third.requireWaitsFor(first)
+		second.startGateway()
+		time.Sleep(period)
+		c.checkDrain(first, second, expected)
+	})
+}
+
+func TestGatewayThatSignsLateIsAwaitedAtNextFailover(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		first.stopGateway()
+		isDelayed := true
+		first.config.Testing.WrapHandler = func(_ peer.Route, handler peer.Handler) peer.Handler {
+			if isDelayed {
+				isDelayed = false
+				time.Sleep(10 * period)
+			}
+			return handler
+		}
+		first.startGateway()
+		time.Sleep(2 * period)
+		c.startAndWait(second)
+		c.waitUntil("the first gateway is ready", first.isReady)
+		second.stopGateway()
+		first.postBacklog("a")
+		first.stopGateway()
+		second.startGateway()
+		second.requireWaitsFor(first)
 	})
 }
 

@@ -85,6 +85,9 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 			// It signs and leads from now on. It keeps its rank and takes no entries until it has drained, because the successor may return.
 			gateway.IsSuperseded.Store(false)
 		}
+		if !gateway.hasPublished() && !state.isResuming && !gateway.IsSuperseded.Load() {
+			gateway.processID = peer.NewProcessID(batch.Number) // Another gateway may have started since this one.
+		}
 		gateway.trackEarlierGateways(state, records, isRefreshed)
 		if role, isDue := gateway.selectRole(state, batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
 			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, state, batch, role))
@@ -154,12 +157,12 @@ func (gateway *gateway) enterSupersededState(ctx context.Context, active *peer.R
 
 // selectRole returns the role of this process, and whether it needs a new record. isRefreshed states that peers have just confirmed records.
 func (gateway *gateway) selectRole(state *recordState, batch *chain.Batch, records peer.OwnRecords, isRefreshed bool) (role peer.Role, isDue bool) {
-	switch role = peer.RoleDrained; {
+	switch role = peer.RoleAwaiting; {
 	case gateway.IsSuperseded.Load() || state.isResuming && records.Active.ProcessID == gateway.processID && (!isRefreshed || !gateway.hasRotatedSince(&records.Active, batch)):
-		if len(gateway.Queue.GetSnapshot().Pending) > 0 {
+		if len(gateway.order.predecessors) > 0 {
+			break
+		} else if role = peer.RoleDrained; len(gateway.Queue.GetSnapshot().Pending) > 0 {
 			role = peer.RoleDraining
-		} else if gateway.order.awaitsPredecessorOf(gateway.identity.record) {
-			role = peer.RoleAwaiting
 		}
 	case records.Active.ProcessID != gateway.processID:
 		return peer.RoleActive, true
@@ -189,16 +192,19 @@ func (gateway *gateway) reportStop(ctx context.Context) {
 	last := *gateway.identity.record
 	hasEntries := func() bool { return len(gateway.Queue.GetSnapshot().Pending) > 0 || gateway.Queue.HasMissingEntries() }
 	role, order := peer.RoleDrained, gateway.order
-	if order.awaitsPredecessorOf(&last) {
+	if len(order.predecessors) > 0 {
 		role = peer.RoleAwaiting // Only that predecessor accepts this report.
 	}
-	if hasEntries() || role == peer.RoleAwaiting && len(order.predecessors) > 1 || !gateway.hasPublished() || gateway.Peers.CountPeers() == 0 || gateway.IsFormerMember() {
+	if hasEntries() || len(order.predecessors) > 1 || !gateway.hasPublished() || gateway.IsFormerMember() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, stopReportTimeout)
 	defer cancel()
 	gateway.Queue.RefuseNewKeys(core.ErrStopping)
 	if _, _ = gateway.Queue.AddEntries(ctx, nil, nil); hasEntries() {
+		return
+	} else if last.Role == peer.RoleDrained {
+		gateway.Peers.AnnounceRecord(ctx, last)
 		return
 	}
 	// The node signs one record for each batch, and another gateway of the member may have asked first.

@@ -48,7 +48,7 @@ const (
 	RoleActive Role = iota
 	RoleDraining
 	RoleDrained
-	// RoleAwaiting is that of a secondary gateway whose own predecessor has not reported, and may still take entries.
+	// RoleAwaiting is like RoleDraining, but this gateway or its unreported predecessor may also still take entries.
 	RoleAwaiting
 )
 
@@ -73,6 +73,11 @@ func NewProcessID(startBatch uint64) uint64 {
 // GetStartBatch returns the argument of [NewProcessID] for the process of record, or Batch for the random id of commit a5c6ce3f.
 func (record *Record) GetStartBatch() uint64 {
 	return min(record.ProcessID>>processRandomBitCount, record.Batch)
+}
+
+// MayHaveEntries reports whether a secondary record holds back the entries of later gateways.
+func (record *Record) MayHaveEntries() bool {
+	return record.Role == RoleDraining || record.Role == RoleAwaiting && record.HasTLSKey()
 }
 
 // HasTLSKey is false for a secondary record that only reports on a stopped gateway.
@@ -164,12 +169,10 @@ func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecord
 }
 
 // hasReported reports whether the gateway of earlier has since signed a secondary record without RoleAwaiting, or has become active again.
-// A secondary record with a newer key that precedes the active one may only have let it ask its peers after a rotation.
 func (held memberRecords) hasReported(earlier *verifiedRecord) bool {
 	return held.active != nil && slices.ContainsFunc(append([]*verifiedRecord{held.active}, held.secondaries...), func(later *verifiedRecord) bool {
 		isAwaiting := later.Role == RoleAwaiting && later.GetStartBatch() == earlier.GetStartBatch()
-		mayBeActive := later.keySequence != earlier.keySequence && later.Batch < held.active.Batch && later.HasTLSKey()
-		return later.Address == earlier.Address && later.supersedesRecord(earlier) && !isAwaiting && !mayBeActive
+		return later.Address == earlier.Address && later.supersedesRecord(earlier) && !isAwaiting
 	})
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -69,12 +71,12 @@ func (network *Network) FindOwnRecords() OwnRecords {
 func (network *Network) FindEarlierDrainingGateway() (earlier *Record, isExpired bool) {
 	own, records, held := network.credential.Load().record, network.FindOwnRecords(), network.directory.findRecords(network.options.Member)
 	ownSecondary := records.FindSecondary(own.ProcessID)
-	isLatest := own.Role == RoleActive && (ownSecondary == nil || ownSecondary.Role != RoleDraining)
+	isLatest := own.Role == RoleActive && (ownSecondary == nil || !ownSecondary.MayHaveEntries())
 	for _, secondary := range slices.Backward(held.secondaries) {
 		// A process has stopped if a later one listens at its address. One that has taken over from its successor keeps its start batch while it drains.
 		hasStopped := secondary.Address == own.Address || secondary.Address == records.Active.Address && secondary.GetStartBatch() != records.Active.GetStartBatch()
 		isExpired := network.directory.hasExpired(secondary)
-		if secondary.Role == RoleDraining && !hasStopped && (isLatest || secondary.ProcessID < own.ProcessID) && !network.directory.isMisdated(secondary) &&
+		if secondary.MayHaveEntries() && !hasStopped && (isLatest || secondary.ProcessID < own.ProcessID) && !network.directory.isMisdated(secondary) &&
 			(!isExpired || secondary.GetStartBatch() > network.settledBatch.Load()) {
 			return &secondary.Record, isExpired
 		}
@@ -87,7 +89,8 @@ func (network *Network) SetSettledBatch(batch uint64) { network.settledBatch.Sto
 
 // RefreshOwnRecords asks the connected peers for the records of this member, and reports whether more than f of them have answered before ctx ends.
 func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
-	return network.CountPeers() >= network.countRequiredAnswers() && network.exchangeWithPeers(ctx, nil)
+	requiredCount := network.countRequiredAnswers()
+	return network.CountPeers() >= requiredCount && network.exchangeWithPeers(ctx, nil, false) == requiredCount
 }
 
 func (network *Network) countRequiredAnswers() int {
@@ -95,29 +98,41 @@ func (network *Network) countRequiredAnswers() int {
 	return min(protocol.ComputeFaultLimit(memberCount)+1, memberCount-1)
 }
 
-// AnnounceRecord is like RefreshOwnRecords, but sends record after that of this gateway.
-func (network *Network) AnnounceRecord(ctx context.Context, record Record) {
-	network.exchangeWithPeers(ctx, recordList{network.credential.Load().record, record})
+// AnnounceRecord sends the secondary record announced to all peers, after that of this gateway. It returns once one of them lists it, none answers, or ctx ends.
+// A peer ignores a list while the member's gateways exceed their rate, and a new record has just closed the connections.
+func (network *Network) AnnounceRecord(ctx context.Context, announced Record) {
+	const retryDelay = 100 * time.Millisecond
+	isListed := func(held *verifiedRecord) bool {
+		return held.Address == announced.Address && held.Batch >= announced.Batch
+	}
+	for network.exchangeWithPeers(ctx, recordList{network.credential.Load().record, announced}, true) > 0 {
+		network.exchangeWithPeers(ctx, nil, false)
+		if slices.ContainsFunc(network.directory.findRecords(network.options.Member).secondaries, isListed) || !channels.WaitForDelay(ctx, retryDelay) {
+			return
+		}
+	}
 }
 
-func (network *Network) exchangeWithPeers(ctx context.Context, records recordList) bool {
-	set, missingCount := network.options.Trust.GetLatestVerifier().MemberSet, network.countRequiredAnswers()
+// exchangeWithPeers returns the number of answers, up to countRequiredAnswers. Unless dialsPeers, it asks only the connected peers.
+func (network *Network) exchangeWithPeers(ctx context.Context, records recordList, dialsPeers bool) (answerCount int) {
+	set, requiredCount := network.options.Trust.GetLatestVerifier().MemberSet, network.countRequiredAnswers()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answered, requestCount := make(chan bool, len(set.Members)), 0
 	for index := range set.Members {
 		member := set.Members[index].ID
-		if link, active := network.getLink(member), network.directory.findRecords(member).active; member != network.options.Member && active != nil && link.outbound.Load() != nil {
+		link, active := network.getLink(member), network.directory.findRecords(member).active
+		if member != network.options.Member && active != nil && (dialsPeers || link.outbound.Load() != nil) {
 			requestCount++
 			go func() { answered <- network.exchangeRecords(ctx, link.transport, active.Address, records) }()
 		}
 	}
-	for ; requestCount > 0 && missingCount > 0; requestCount-- {
+	for ; requestCount > 0 && answerCount < requiredCount; requestCount-- {
 		if <-answered {
-			missingCount--
+			answerCount++
 		}
 	}
-	return missingCount == 0
+	return answerCount
 }
 
 // findSiblingAddress returns the address of another gateway of this member with which this one should exchange records, or "".
