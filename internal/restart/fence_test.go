@@ -103,3 +103,20 @@ func TestBallotExceedsThatOfSingleMemberWithinLimit(t *testing.T) {
 	}
 	require.True(t, IsBallotPlausible(ballot, fence.state.Round))
 }
+
+// A rival whose ballot lies between the two may sign in the rounds that a witness has reserved for it, unless the old ballot has reserved them too.
+func TestConfirmedLogRaisesBallotOnlyAboveRoundsOfRivals(t *testing.T) {
+	for rivalRound, expectedBallot := range map[uint64]uint64{5: 9, 6: 0} {
+		fence := newGenesisFence(4, &fakeLog{hasMarker: true})
+		for _, member := range []protocol.MemberID{1, 2} {
+			fence.AddReply(member, Reply{Round: 1, IsMatch: true, Reservation: protocol.Reservation{LastRound: 5}})
+			fence.UpdateConfirmation()
+		}
+		for _, member := range []protocol.MemberID{1, 2} {
+			fence.AddReservation(member, protocol.Reservation{Ballot: 9, LastRound: 5})
+		}
+		require.Zero(t, fence.GetBallot(), "it needs q witnesses")
+		fence.AddReservation(3, protocol.Reservation{Ballot: 9, RivalBallot: 8, LastRound: 7, RivalRound: rivalRound})
+		require.Equal(t, expectedBallot, fence.GetBallot())
+	}
+}

@@ -33,7 +33,7 @@ type Presentation struct {
 	Member   protocol.MemberID
 	LogNonce uint64
 	Kind     PresentationKind
-	// Ballot is that of a fencing request, or 0.
+	// Ballot is that of a fencing request, or of a query by which a confirmed log raises its ballot, or 0.
 	Ballot uint64
 }
 
@@ -66,7 +66,7 @@ func (outcome *Outcome) Transcode(c *codec.Codec) {
 // ComputeOutcome returns the effect of the presentation on the record and the ballots of its member.
 func (presentation Presentation) ComputeOutcome(record uint64, ballots signer.LogMaximum) Outcome {
 	_, rivalBallot := ballots.GetValues(presentation.LogNonce)
-	hasBallot := presentation.Kind == KindRequest && presentation.Ballot != 0 && presentation.LogNonce >= signer.MinLogNonce
+	hasBallot := presentation.Ballot != 0 && presentation.LogNonce >= signer.MinLogNonce
 	isRejected := hasBallot && presentation.Ballot <= rivalBallot
 	if isRejected {
 		presentation.Kind = KindQuery

@@ -76,6 +76,8 @@ type Window struct {
 	RivalHorizon signer.Position
 	// LastReserved is the last position that is reserved for the signer's log.
 	LastReserved signer.Position
+	// Ballot is that of the signer's log.
+	Ballot uint64
 }
 
 // reservations holds what the members of one set have reserved for a log.
@@ -125,7 +127,36 @@ func (f *Fence) AddReservation(member protocol.MemberID, reservation protocol.Re
 			r.setBallot(ballot)
 			f.log.SetBallot(ballot, signer.Position{})
 		}
+	} else if f.isConfirmed && reservation.Ballot > r.ballot {
+		f.raiseBallot()
 	}
+}
+
+// raiseBallot takes a higher ballot of a confirmed log from q witnesses. It needs no wait once the old ballot has reserved every round that they have reserved
+// for a rival: the horizon of a rival between the two ballots is then above all of that rival's rounds.
+func (f *Fence) raiseBallot() {
+	r := &f.reservations
+	lastRound := r.computeLastRound()
+	ballot := selectHighest(r.listFields(func(held protocol.Reservation) uint64 {
+		return held.Ballot * uint64(countFlag(held.RivalRound <= lastRound))
+	}), f.GetWitnessThreshold())
+	if ballot > r.ballot && ballot != signer.NoBallot && lastRound > 0 {
+		r.ballot, r.isOutdated = ballot, true
+		f.log.SetBallot(ballot, signer.Position{})
+	}
+}
+
+// GetBallot returns the ballot under which reservations count.
+func (f *Fence) GetBallot() uint64 { return f.reservations.ballot }
+
+// HasSupersedingRival reports whether some member's reservations do not count under ballot, as after an abandoned move.
+func (f *Fence) HasSupersedingRival(ballot uint64) bool {
+	for _, reservation := range f.reservations.latest {
+		if isSuperseded(ballot, reservation.RivalBallot) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsReserved reports whether position is at most the last one that is reserved for this log.
@@ -143,7 +174,7 @@ func (f *Fence) HasReservationFor(statementType protocol.StatementType, position
 
 // GetWindow returns what the node of a remote signer passes to AdoptWindow.
 func (f *Fence) GetWindow() Window {
-	return Window{f.rivalHorizon, signer.Position{SetNumber: f.setNumber, Round: f.reservations.computeLastRound()}}
+	return Window{f.rivalHorizon, signer.Position{SetNumber: f.setNumber, Round: f.reservations.computeLastRound()}, f.reservations.ballot}
 }
 
 // AdoptWindow follows the fence of the member's remote signer, which counts only signed reservations.
@@ -160,11 +191,8 @@ func (f *Fence) IsReservedForRival(position signer.Position) bool {
 
 // SelectBallot returns the ballot of a fencing request. previous is that of the latest one, or 0.
 func (f *Fence) SelectBallot(previous uint64) uint64 {
-	if previous == 0 {
-		previous = f.state.Round << ballotShift
-	}
 	rivals := f.reservations.listFields(func(reservation protocol.Reservation) uint64 { return reservation.RivalBallot })
-	ballot := max(previous, selectHighest(rivals, protocol.ComputeFaultLimit(f.state.Verifier.GetMemberCount())+1)+1)
+	ballot := max(previous, f.state.Round<<ballotShift, selectHighest(rivals, protocol.ComputeFaultLimit(f.state.Verifier.GetMemberCount())+1)+1)
 	if highest := selectHighest(rivals, 1); highest >= ballot {
 		return min(highest, max(ballot+maxBallotStep, (f.state.Round+claimedRoundCount)<<ballotShift)) + 1
 	}

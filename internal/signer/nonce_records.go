@@ -102,7 +102,11 @@ func (records *NonceRecords) Sync() error {
 	if err := records.nonces.syncSlots(); err != nil {
 		return err
 	}
-	return records.ballots.syncSlots()
+	// An upgrade on a full disk cannot allocate the ballots. The member is then no witness, but still answers queries.
+	if err := records.ballots.syncSlots(); err != nil && !records.ballots.discardUnallocated() {
+		return err
+	}
+	return nil
 }
 
 // fillMissingRecords sets each record that the file lacks to RecordEmpty.

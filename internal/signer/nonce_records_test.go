@@ -187,3 +187,25 @@ func FuzzNonceRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestUnallocatedBallotsFailOnlyTheirOwnSync(t *testing.T) {
+	ballotFile := signertest.NewFile(nil)
+	records, err := readNonceRecords(signertest.NewFile(nil), ballotFile, logIdentity{})
+	require.NoError(t, err)
+	ballotFile.FailAfter(0)
+	records.SetRecord(1, 7)
+	require.NoError(t, records.Sync())
+	records.SetBallots(1, LogMaximum{7, 2, 1})
+	require.Error(t, records.Sync())
+	require.NoError(t, records.Sync())
+	record, ballots, isSynced := records.GetSyncedRecord(1)
+	require.True(t, record == 7 && ballots == LogMaximum{} && isSynced)
+
+	ballotFile.FailAfter(-1)
+	records.SetBallots(1, LogMaximum{7, 2, 1})
+	require.NoError(t, records.Sync())
+	ballotFile.FailAfter(0)
+	records.SetBallots(2, LogMaximum{8, 1, 0})
+	require.Error(t, records.Sync())
+	require.Equal(t, LogMaximum{7, 2, 1}, records.GetBallots(1))
+}

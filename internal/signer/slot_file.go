@@ -39,6 +39,8 @@ type slotFile struct {
 	// dirtySize is the length of the prefix of content that holds every unsynced value. At first that is all of
 	// content, because a killed process may have left values that are readable but not durable.
 	dirtySize int
+	// isUnallocated is set from the reading of a file without values until its first sync.
+	isUnallocated bool
 
 	mutex  sync.Mutex
 	synced []byte
@@ -64,7 +66,7 @@ func readSlotFile(file File, name string, valueSize int, identity logIdentity) (
 			return nil, fmt.Errorf("read nonce records in %s: %w", name, err)
 		}
 		if len(slots.content) > 0 && slices.Max(chunk) == 0 {
-			slots.dirtySize = len(slots.content)
+			slots.dirtySize, slots.isUnallocated = len(slots.content), slices.Max(slots.content) == 0
 			return slots, nil
 		}
 		slots.content = append(slots.content, chunk...)
@@ -123,6 +125,21 @@ func (slots *slotFile) setValue(member protocol.MemberID, value []byte) {
 	slots.dirtySize = max(slots.dirtySize, (offset/blockSize+1)*blockSize)
 }
 
+// discardUnallocated follows a failed sync. If the file has never held a value, it drops those in memory, and reports whether there were none.
+func (slots *slotFile) discardUnallocated() (wasEmpty bool) {
+	slots.writeMutex.Lock()
+	defer slots.writeMutex.Unlock()
+	if !slots.isUnallocated {
+		return false
+	}
+	wasEmpty = slices.Max(slots.content) == 0
+	clear(slots.content)
+	slots.mutex.Lock()
+	defer slots.mutex.Unlock()
+	slots.synced = []byte{}
+	return wasEmpty
+}
+
 // syncSlots makes all values durable. After a failure it writes them again, because the kernel may have dropped the data.
 func (slots *slotFile) syncSlots() error {
 	slots.writeMutex.Lock()
@@ -140,6 +157,7 @@ func (slots *slotFile) syncSlots() error {
 	if err != nil {
 		return fmt.Errorf("write nonce records in %s: %w", slots.name, err)
 	}
+	slots.isUnallocated = false
 	slots.watched.RecordState()
 	slots.mutex.Lock()
 	defer slots.mutex.Unlock()

@@ -74,7 +74,7 @@ type RecoveryRequest struct {
 	LogNonce uint64
 	// IsFencing makes the receiver a witness, whose record then confirms no other log. Otherwise the request is a query.
 	IsFencing bool
-	// Ballot orders the fencing requests of a member's logs. It is 0 in a query, and if the requester lacks the keys in office.
+	// Ballot orders the fencing requests of a member's logs. It is 0 if the requester lacks the keys in office, and in a query unless that raises the ballot of a confirmed log.
 	Ballot uint64
 	// IsLogIncomplete asks for the receiver's abstentions, because the requester abstains only after a quorum of others.
 	IsLogIncomplete bool
@@ -86,9 +86,8 @@ func (m *RecoveryRequest) Transcode(c *codec.Codec) {
 	m.Claimant.Transcode(c)
 	c.Uint64(&m.LogNonce)
 	c.Bool(&m.IsLogIncomplete)
-	if c.Bool(&m.IsFencing); m.IsFencing {
-		c.Uint64(&m.Ballot)
-	}
+	c.Bool(&m.IsFencing)
+	c.Uint64(&m.Ballot)
 }
 
 // RecoveryReply answers a request. The message's Progress holds the replier's round.

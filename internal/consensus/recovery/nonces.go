@@ -114,8 +114,10 @@ func (r *Recovery) exchangeNonces() {
 
 // queueRequest has message, which has the fields of request, answered once its nonce is recorded.
 func (r *Recovery) queueRequest(sender *local.Peer, request *wire.RecoveryRequest, message wire.Body) {
-	isFencing := request.IsFencing && restart.IsBallotPlausible(request.Ballot, r.member.Round)
-	presentation := restart.Presentation{Member: sender.ID, LogNonce: request.LogNonce, Kind: restart.GetRequestKind(isFencing), Ballot: request.Ballot}
+	presentation := restart.Presentation{Member: sender.ID, LogNonce: request.LogNonce, Kind: restart.KindQuery}
+	if restart.IsBallotPlausible(request.Ballot, r.member.Round) {
+		presentation.Kind, presentation.Ballot = restart.GetRequestKind(request.IsFencing), request.Ballot
+	}
 	r.queueClaim(sender, restart.Claim{Presentation: presentation, Claimant: request.Claimant, Message: message})
 }
 

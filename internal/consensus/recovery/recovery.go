@@ -71,6 +71,9 @@ type progress struct {
 	fallbackStartedAt time.Duration
 	headBatch         uint64
 	lapse             lapse
+	// raiseCount is the number of requests for a higher ballot, and nextRaiseAt the time of the next check.
+	raiseCount  int
+	nextRaiseAt time.Duration
 }
 
 // Recovery decides what a member may sign.
@@ -362,6 +365,7 @@ func (r *Recovery) AdvanceRecovery() {
 	if r.IsPast {
 		r.firstRefusedAt = 0
 		r.confirmLog()
+		r.raiseBallot()
 		return
 	}
 	if m.HasReached(r.startedAt+restart.ProbeDelay) && r.isSigningAllowed() {

@@ -18,6 +18,9 @@ const (
 	// A member whose round is not reserved queries its peers after lapseQueryDelay. The reservations are overdue after lapseTimeout.
 	lapseQueryDelay = 50 * time.Millisecond
 	lapseTimeout    = 500 * time.Millisecond
+	// A confirmed log checks every raiseInterval whether it needs a higher ballot. Any faulty member can claim that, so the interval doubles with each request.
+	raiseInterval        = 2 * time.Second
+	maxRaiseBackoffCount = 10
 	// horizonSpread is the number of rounds by which the horizon of a log usually exceeds what one of its witnesses can tell.
 	horizonSpread = 2
 )
@@ -105,6 +108,7 @@ func (r *Recovery) relayRenewal(sender *local.Peer, report *protocol.RoundReport
 	} else if !r.signatureChecks.AdmitCost(m.Now.Monotonic, sender.ID, 1) {
 		return
 	}
+	r.fence.AddReservation(sender.ID, report.Reservation)
 	m.Actions.RoundReports = append(m.Actions.RoundReports, report)
 }
 
@@ -187,6 +191,25 @@ func (r *Recovery) selectBallot(isFencing bool) uint64 {
 	}
 	r.firstBallot = cmp.Or(r.firstBallot, r.ballot)
 	return r.ballot
+}
+
+// raiseBallot asks for a higher ballot while some member holds a rival's, and q others can accept one. The member would otherwise tolerate one fault fewer for good.
+// Only a log whose round is reserved does that, because another may have replaced it.
+func (r *Recovery) raiseBallot() {
+	m, ballot := r.member, r.fence.GetBallot()
+	if r.hasLease {
+		ballot = r.signerWindow.Ballot
+	}
+	if m.Now.Monotonic < r.nextRaiseAt || !r.mayAnnounce() || !r.MaySign(protocol.TypePrepare) {
+		return
+	}
+	if r.nextRaiseAt = m.Now.Monotonic + raiseInterval; m.LinkedCount > m.Verifier.QuorumSize && r.fence.HasSupersedingRival(ballot) {
+		r.raiseCount++
+		r.nextRaiseAt = m.Now.Monotonic + raiseInterval<<min(r.raiseCount, maxRaiseBackoffCount)
+		request := r.buildRequest()
+		request.Ballot = r.selectBallot(true)
+		m.SendStream(request, m.Others...)
+	}
 }
 
 // isWitness reports whether a reply to a fencing request has accepted a ballot of this recovery. A faulty member could otherwise lower the log's ballot.

@@ -99,3 +99,43 @@ func TestSecondMachineWaitsForRoundsOfFirst(t *testing.T) {
 	requireNoViolation(t, s.Simulation)
 	require.Equal(t, consensus.StateVoting, s.second.status.State)
 }
+
+// The second machine's fencing request reaches only member 3, which the first machine needs much later.
+func TestFirstMachineOvertakesBallotOfAbandonedMove(t *testing.T) {
+	s := startHealthyCluster(t, 1, 4)
+	removeFilter := s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
+		request, isRequest := message.Body.(*wire.RecoveryRequest)
+		return isRequest && request.IsFencing && to != 3
+	}})
+	moveBack := s.members[0].moveToNewMachine()
+	s.runFor(3 * time.Second)
+	require.Positive(t, s.members[3].processes[0].signer.GetNonceRecords().GetBallots(0).Value)
+	moveBack()
+	removeFilter()
+	s.runFor(10 * time.Second)
+	s.members[1].killProcesses(false)
+	s.runFor(2 * restart.SilenceLimit)
+	requireResumption(t, s.members[0], s.members[2], s.members[3])
+	s.members[0].killProcesses(false)
+	s.members[0].ensureProcess()
+	requireResumption(t, s.members[0])
+}
+
+// Member 0 has a ballot from a reboot, and loses its disk, so its first fencing request is from round 1.
+func TestRecoveredMemberTakesBallotOfCurrentRound(t *testing.T) {
+	s := startHealthyCluster(t, 1, 4)
+	target := s.members[0]
+	s.runFor(10 * time.Second)
+	target.killProcesses(true)
+	target.ensureProcess()
+	requireResumption(t, target)
+	s.members[1].loseNonceRecords()
+	s.members[1].ensureProcess()
+	s.runFor(5 * time.Second)
+	s.members[3].killProcesses(false)
+	target.killProcesses(true)
+	target.disk, target.isAtRisk = newEmptyDisk(), true
+	target.ensureProcess()
+	target.acceptRisk()
+	requireNewBatches(t, s, 2, 5*time.Second)
+}

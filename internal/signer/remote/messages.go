@@ -122,6 +122,7 @@ func transcodeProgress(c *codec.Codec, progress *wire.Progress) {
 func transcodeWindow(c *codec.Codec, window *restart.Window) {
 	window.RivalHorizon.TranscodeFields(c)
 	window.LastReserved.TranscodeFields(c)
+	c.Uint64(&window.Ballot)
 }
 
 // transcodeRequired transcodes a value that is always present.
