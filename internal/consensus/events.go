@@ -139,8 +139,16 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		e.recovery.HandleReply(sender, message.Progress, body)
 	case *wire.ReservationRenewal:
 		e.recovery.HandleRenewal(sender, message.Progress, body)
+	case *wire.ReservationRelay:
+		if e.server.AdmitRequest(sender) {
+			e.recovery.HandleRelayRequest(sender, body)
+		}
 	case *protocol.RoundReport:
-		e.recovery.HandleReport(sender, body)
+		if body.Nonce != 0 || body.Member == sender.ID && body.Requester == m.Self.ID {
+			e.recovery.HandleReport(sender, body)
+		} else if e.server.AdmitRequest(sender) {
+			e.recovery.HandleRelayedRenewal(sender, body)
+		}
 	case *wire.ClockNotice:
 		if body.Round == m.Round && sender == m.GetCoordinatorPeer() {
 			e.voter.NoteTimeFailure(ReasonClockDisagreement)

@@ -88,6 +88,9 @@ type registration struct {
 	renewedRound   uint64
 	// renewalClaim is the argument of RequestRenewal, or nil.
 	renewalClaim *Claim
+	// relays holds the latest arguments of AddRelay, and relayedRound the round of the latest renewal through them.
+	relays       []Relay
+	relayedRound uint64
 }
 
 // Registrar decides which requests and announcements of other members reach the records, and when. It is not safe for concurrent use.

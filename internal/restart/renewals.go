@@ -1,6 +1,9 @@
 package restart
 
 import (
+	"slices"
+	"time"
+
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -11,6 +14,33 @@ type Renewal struct {
 	protocol.Reservation
 	// NeedsSignature is set if the log is a remote signer's.
 	NeedsSignature bool
+}
+
+// maxRelayCount is the number of members through which one renewal is sent.
+const maxRelayCount = 2
+
+// Relay is a member that passes renewals on to the log of another, which has LogNonce.
+type Relay struct {
+	ID        protocol.MemberID
+	LogNonce  uint64
+	ExpiresAt time.Duration
+}
+
+// AddRelay makes TakeRenewals include member without a link. It has no effect unless this process has read that member's ballots.
+func (r *Registrar) AddRelay(member protocol.MemberID, relay Relay) {
+	if entry := r.members[member]; entry != nil && entry.hasBallots {
+		others := slices.DeleteFunc(entry.relays, func(held Relay) bool { return held.ID == relay.ID })
+		entry.relays, r.hasDueRenewals = append(others[max(0, len(others)+1-maxRelayCount):], relay), true
+	}
+}
+
+// ListRelays returns the members through which a signed renewal for member goes, besides its link.
+func (r *Registrar) ListRelays(now time.Duration, member protocol.MemberID) []Relay {
+	entry := r.getRegistration(member)
+	if len(entry.relays) > 0 {
+		entry.relays = slices.DeleteFunc(entry.relays, func(held Relay) bool { return held.ExpiresAt <= now })
+	}
+	return entry.relays
 }
 
 // SetEarlierReservations notes that an earlier process, or an earlier holder of the lease, can have reserved the rounds up to lastRound for any log.
@@ -35,19 +65,24 @@ func (r *Registrar) RequestRenewal(claim Claim) {
 
 // TakeRenewals returns the reservations up to lastRound that are due: those of RequestRenewal, and one for each owner in each interval of rounds.
 // offset spreads the renewals that one member receives over the interval. It returns at most maxSignatureCount that need a signature.
-func (r *Registrar) TakeRenewals(lastRound, interval uint64, offset, maxSignatureCount int) (renewals []Renewal) {
+func (r *Registrar) TakeRenewals(now time.Duration, lastRound, interval uint64, offset, maxSignatureCount int) (renewals []Renewal) {
 	if !r.hasDueRenewals && lastRound == r.renewedRound {
 		return nil
 	}
 	r.hasDueRenewals, r.renewedRound = false, lastRound
 	for _, entry := range r.ordered {
 		phase, renewal := uint64(entry.member)+uint64(offset), Renewal{Member: entry.member}
-		isDue := entry.ownerID != 0 && (lastRound+phase)/interval != (entry.renewedRound+phase)/interval
+		isDue := func(renewedRound uint64) bool {
+			return entry.hasBallots && (lastRound+phase)/interval != (renewedRound+phase)/interval
+		}
+		isRelayed := false
 		switch claim := entry.renewalClaim; {
 		case claim != nil:
 			renewal.LogNonce, renewal.NeedsSignature = claim.LogNonce, claim.HasRemoteSigner
-		case isDue && entry.hasBallots:
+		case entry.ownerID != 0 && isDue(entry.renewedRound):
 			renewal.LogNonce, renewal.NeedsSignature = entry.ownerNonce, entry.hasRemoteSigner
+		case len(entry.relays) > 0 && isDue(entry.relayedRound) && len(r.ListRelays(now, entry.member)) > 0:
+			renewal.LogNonce, renewal.NeedsSignature, isRelayed = entry.relays[len(entry.relays)-1].LogNonce, true, true
 		default:
 			continue
 		}
@@ -55,9 +90,14 @@ func (r *Registrar) TakeRenewals(lastRound, interval uint64, offset, maxSignatur
 			r.hasDueRenewals = true
 			continue
 		}
-		if entry.renewalClaim = nil; renewal.LogNonce == entry.ownerNonce {
+		switch entry.renewalClaim = nil; {
+		case isRelayed:
+			entry.relayedRound = lastRound
+		case renewal.LogNonce == entry.ownerNonce:
 			entry.renewedRound = lastRound
 		}
+		// A link can look open while its route is broken, so the relayed renewal follows in the next call.
+		r.hasDueRenewals = r.hasDueRenewals || !isRelayed && len(entry.relays) > 0
 		renewal.Reservation = r.ReserveRounds(entry.member, renewal.LogNonce, lastRound)
 		renewals = append(renewals, renewal)
 	}

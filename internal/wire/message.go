@@ -77,6 +77,7 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[NodesAnnouncement]()},
 	{Type: reflect.TypeFor[HandoverDigest]()},
 	{Type: reflect.TypeFor[ReservationRenewal]()},
+	{Type: reflect.TypeFor[ReservationRelay]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

@@ -124,6 +124,21 @@ func (m *ReservationRenewal) Transcode(c *codec.Codec) {
 	m.Reservation.Transcode(c)
 }
 
+// ReservationRelay asks for signed renewals for the vote log of Requester with LogNonce, through the member that passes it on to some of Targets.
+type ReservationRelay struct {
+	Requester protocol.MemberID
+	LogNonce  uint64
+	// Targets is in ascending order. It is empty once the request has been passed on.
+	Targets []protocol.MemberID
+}
+
+// Transcode implements [codec.Value].
+func (m *ReservationRelay) Transcode(c *codec.Codec) {
+	m.Requester.Transcode(c)
+	c.Uint64(&m.LogNonce)
+	codec.Slice(c, &m.Targets, protocol.MaxMemberCount)
+}
+
 // ReportRequest is a [RecoveryRequest] on behalf of a remote signer whose vote log is unconfirmed. It asks for a [protocol.RoundReport].
 type ReportRequest RecoveryRequest
 

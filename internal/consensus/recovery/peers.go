@@ -22,8 +22,8 @@ type peerRecord struct {
 	proposal *wire.Proposal
 	// isLogIncomplete is from the peer's latest request.
 	isLogIncomplete bool
-	// nextRenewalRound paces the peer's signed renewals.
-	nextRenewalRound uint64
+	// nextRenewalRound paces the peer's signed renewals, and directLastRound is from the latest reservation on its link.
+	nextRenewalRound, directLastRound uint64
 }
 
 // isLatest reports whether received is of the current member set, and held is not of a later round in it.

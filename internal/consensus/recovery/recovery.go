@@ -103,6 +103,7 @@ type Recovery struct {
 	signerWindow          restart.Window
 	registrar             *restart.Registrar
 	reserving             reserving
+	relaying              relaying
 	announcements         announcements
 	// instanceID identifies this process's links to its peers.
 	instanceID uint64
@@ -257,7 +258,7 @@ func (r *Recovery) HandleReply(sender *local.Peer, claimed wire.Progress, messag
 	if message.Nonce != r.Probe.Nonce || claimed.SetNumber != m.Verifier.MemberSet.Number {
 		return
 	}
-	r.fence.AddReservation(sender.ID, message.Reservation)
+	r.addDirectReservation(sender, message.Reservation)
 	if r.noteReply(sender); r.IsPast || r.verifying[sender] {
 		return
 	}
@@ -358,6 +359,7 @@ func (r *Recovery) AdvanceRecovery() {
 	r.fence.UpdateConfirmation()
 	r.exchangeNonces()
 	r.renewReservations()
+	r.requestRelays()
 	r.awaitRivalRounds()
 	if m.IsAwaitingSet {
 		return

@@ -79,7 +79,14 @@ func (r *Recovery) requestReportSignature(requester protocol.MemberID, request *
 func (r *Recovery) SendReport(result signer.UnloggedResult) {
 	report := *result.RoundReport
 	report.Signature = result.Signature
-	r.member.SendStream(&report, r.member.GetPeer(report.Requester))
+	m := r.member
+	recipients := []*local.Peer{m.GetPeer(report.Requester)}
+	for _, relay := range r.registrar.ListRelays(m.Now.Monotonic, report.Requester) {
+		if report.Nonce == 0 {
+			recipients = append(recipients, m.GetPeer(relay.ID))
+		}
+	}
+	m.SendStream(&report, recipients...)
 }
 
 // HandleReport relays a requested report to the remote signer, if this member has reached its round.

@@ -77,7 +77,7 @@ func (r *Recovery) renewReservations() {
 	if m.Now.Monotonic >= own.nextSignatureAt {
 		signatureCount = maxRenewalSignatureCount
 	}
-	for _, renewal := range r.registrar.TakeRenewals(r.computeLastReservedRound(own.voted), restart.ComputeRenewalInterval(len(m.Members)), m.Self.Index, signatureCount) {
+	for _, renewal := range r.registrar.TakeRenewals(m.Now.Monotonic, r.computeLastReservedRound(own.voted), restart.ComputeRenewalInterval(len(m.Members)), m.Self.Index, signatureCount) {
 		if !renewal.NeedsSignature {
 			m.SendStream(&wire.ReservationRenewal{LogNonce: renewal.LogNonce, Reservation: renewal.Reservation}, m.GetPeer(renewal.Member))
 			continue
@@ -86,14 +86,19 @@ func (r *Recovery) renewReservations() {
 		r.requestReportSignature(renewal.Member, &wire.ReportRequest{LogNonce: renewal.LogNonce}, signer.RecordUnknown, renewal.Reservation)
 	}
 	if r.registrar.HasDueRenewals() {
-		m.HasReached(own.nextSignatureAt)
+		m.HasReached(max(own.nextSignatureAt, m.Now.Monotonic+time.Millisecond))
 	}
+}
+
+func (r *Recovery) addDirectReservation(sender *local.Peer, reservation protocol.Reservation) {
+	r.peers.GetState(sender).directLastRound = reservation.LastRound
+	r.fence.AddReservation(sender.ID, reservation)
 }
 
 // HandleRenewal counts the reservation of a member at claimed. Each process of this member receives those of all its logs.
 func (r *Recovery) HandleRenewal(sender *local.Peer, claimed wire.Progress, renewal *wire.ReservationRenewal) {
 	if claimed.SetNumber == r.fence.GetSetNumber() && signer.AreNoncesRelated(renewal.LogNonce, r.log.GetLogNonce()) {
-		r.fence.AddReservation(sender.ID, renewal.Reservation)
+		r.addDirectReservation(sender, renewal.Reservation)
 	}
 }
 
@@ -108,7 +113,7 @@ func (r *Recovery) relayRenewal(sender *local.Peer, report *protocol.RoundReport
 	} else if !r.signatureChecks.AdmitCost(m.Now.Monotonic, sender.ID, 1) {
 		return
 	}
-	r.fence.AddReservation(sender.ID, report.Reservation)
+	r.addDirectReservation(sender, report.Reservation)
 	m.Actions.RoundReports = append(m.Actions.RoundReports, report)
 }
 

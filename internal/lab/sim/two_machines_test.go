@@ -139,3 +139,25 @@ func TestRecoveredMemberTakesBallotOfCurrentRound(t *testing.T) {
 	target.acceptRisk()
 	requireNewBatches(t, s, 2, 5*time.Second)
 }
+
+// Every running member is needed, and two of them have no route to each other. Their links close, or stay open.
+func TestBareQuorumWithBrokenRouteRelaysReservations(t *testing.T) {
+	for _, memberCount := range []int{7, 31} {
+		for _, areLinksClosed := range []bool{false, true} {
+			s := startHealthyCluster(t, 1, memberCount)
+			coordinator := s.getCoordinator()
+			others := s.listMembers(func(m *member) bool { return m != coordinator })
+			for _, m := range others[s.oracle.quorumSize-1:] {
+				m.killProcesses(false)
+			}
+			s.addFilter(filter{isPartition: areLinksClosed, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+				return min(from, to) == others[0].id && max(from, to) == others[1].id
+			}})
+			s.runFor(10 * time.Second)
+			batch := s.oracle.getCommittedCount()
+			s.runFor(80 * s.getPeriod())
+			requireNoViolation(t, s)
+			require.Equal(t, batch+80, s.oracle.getCommittedCount(), "memberCount=%d areLinksClosed=%t\n%s", memberCount, areLinksClosed, s.describeMembers())
+		}
+	}
+}

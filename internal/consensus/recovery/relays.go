@@ -1,0 +1,93 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+)
+
+// A quorum needs no route between each two of its members, so one that lacks reservations asks for them through a third.
+// Those renewals are signed. Nothing else is trusted: a false request only reserves rounds for a log that may not exist.
+
+const (
+	// A member repeats its request every relayRequestInterval, through relayCount peers. Each request lasts for relayLifetime.
+	relayRequestInterval = time.Second
+	relayCount           = 2
+	relayLifetime        = 4 * time.Second
+	// A relay passes a request on to maxRelayTargetCount members, and one request in each relayForwardingCost, after a burst of a second.
+	maxRelayTargetCount = 4
+	relayForwardingCost = 30 * time.Millisecond
+)
+
+// relaying is the state of this member as a requester and as a relay.
+type relaying struct {
+	requestedAt, nextRequestAt time.Duration
+	// receivedAt is the time of the latest valid renewal that came through a relay, or 0.
+	receivedAt time.Duration
+	forwarding admission.Pacer
+}
+
+// requestRelays asks for the reservations that have not come directly: during a lapse, and for as long as relays supply some.
+func (r *Recovery) requestRelays() {
+	m, own := r.member, &r.relaying
+	isSupplied := own.receivedAt != 0 && m.Now.Monotonic < own.receivedAt+max(relayLifetime, m.ScalePeriod(float64(restart.CountReservedRounds(len(m.Members)))))
+	if !r.IsReservationOverdue() && !isSupplied || r.getLogNonce() == 0 || !m.HasReached(own.nextRequestAt) {
+		return
+	}
+	own.requestedAt, own.nextRequestAt = m.Now.Monotonic, m.ScheduleAfter(relayRequestInterval)
+	request := &wire.ReservationRelay{Requester: m.Self.ID, LogNonce: r.getLogNonce()}
+	isDirect := func(peer *local.Peer) bool { return r.peers.GetState(peer).directLastRound >= m.Round }
+	for _, peer := range m.Others {
+		if !isDirect(peer) {
+			request.Targets = append(request.Targets, peer.ID)
+		}
+	}
+	if len(request.Targets) > 0 {
+		m.SendStream(request, m.SamplePeers(relayCount, func(peer *local.Peer) bool { return peer.IsMember() && isDirect(peer) })...)
+	}
+}
+
+// HandleRelayRequest passes on a request of sender, or notes one that sender has passed on.
+func (r *Recovery) HandleRelayRequest(sender *local.Peer, request *wire.ReservationRelay) {
+	m, own := r.member, &r.relaying
+	switch {
+	case request.Requester != sender.ID:
+		r.registrar.AddRelay(request.Requester, restart.Relay{ID: sender.ID, LogNonce: request.LogNonce, ExpiresAt: m.Now.Monotonic + relayLifetime})
+	case own.forwarding.GetBacklog(m.Now.Monotonic) < time.Second:
+		own.forwarding.ChargeCost(m.Now.Monotonic, relayForwardingCost)
+		isTarget := func(peer *local.Peer) bool {
+			_, isListed := slices.BinarySearch(request.Targets, peer.ID)
+			return isListed && peer != sender
+		}
+		m.SendStream(&wire.ReservationRelay{Requester: sender.ID, LogNonce: request.LogNonce}, m.SamplePeers(maxRelayTargetCount, isTarget)...)
+	}
+}
+
+// HandleRelayedRenewal passes on a renewal of sender for another member, or counts one for this member that sender has passed on.
+// An invalid one blames nobody, because a relay does not verify it.
+func (r *Recovery) HandleRelayedRenewal(sender *local.Peer, report *protocol.RoundReport) {
+	m, own := r.member, &r.relaying
+	index, isMember := m.Verifier.MemberSet.FindIndex(report.Member)
+	requesterIndex, isForMember := m.Verifier.MemberSet.FindIndex(report.Requester)
+	switch {
+	case report.Nonce != 0 || !isMember || !isForMember || report.Member == m.Self.ID || report.MemberSetHash != m.Verifier.MemberSetHash:
+	case report.Requester != m.Self.ID:
+		if report.Member == sender.ID {
+			m.SendStream(report, m.Members[requesterIndex])
+		}
+	case own.requestedAt == 0 || m.Now.Monotonic > own.requestedAt+relayLifetime || !signer.AreNoncesRelated(report.LogNonce, r.log.GetLogNonce()):
+	case m.Verifier.VerifyIdentitySignature(index, report.BuildMessage(m.Verifier.NetworkID), report.Signature):
+		if r.fence.AddReservation(report.Member, report.Reservation); report.Reservation.LastRound >= m.Round {
+			own.receivedAt = m.Now.Monotonic
+		}
+		if r.hasLease {
+			m.Actions.RoundReports = append(m.Actions.RoundReports, report)
+		}
+	}
+}
