@@ -34,6 +34,20 @@ a match that was revoked within 8 s, rounds and replies from liars, a late grant
   It now abstains only after the time of two writes. `sim.StampLeadEndsSoonAfterAFault` had failed with 4 of 24 seeds before, and now counts roots instead of seconds.
   A packet cap at half the need no longer missed its limit in 100 seeds, so `sim.OverloadCostsOnlyItsShare` has that case again. The need, and so the cap, has grown.
 
+**Stalls that the fix caused,** found by a model testing it on real processes. Each needed a bare quorum.
+
+| Stall | Repair | Test |
+| --- | --- | --- |
+| One peer kept the ballot of an abandoned move, so its reservations never counted again. | A confirmed log takes a higher ballot from `q` witnesses. With `q - 1`, a rival whose witnesses have accepted different ballots could still sign. | `sim.FirstMachineOvertakesBallotOfAbandonedMove`, `restart.ConfirmedLogRaisesBallotOnlyAboveRoundsOfRivals` |
+| After `recover`, the ballot was that of the round before the catch-up. | Each request has at least the ballot of its round. | `sim.RecoveredMemberTakesBallotOfCurrentRound` |
+| Two members without a route to each other lacked each other's reservations. | A third member relays signed ones. | `sim.BareQuorumWithBrokenRouteRelaysReservations` |
+| After packet loss, a replacement's certificate overtook the reservations for its round. | They count when they arrive, also from leavers. | `sim.RenewalsThatFollowHandoverConfirmLog` |
+| An upgrade on a full disk could not allocate `votes.ballots`, so the member answered nobody. | It answers queries, and is no witness until it has room. | `signer.UnallocatedBallotsFailOnlyTheirOwnSync` |
+
+One remains: those reservations may never arrive, as when a remote signer's node restarts then (`sim.KnownIssueLostRenewalsAtReplacementStallBareQuorum`).
+A liar and the joiner would give the same replies if another machine had obtained witnesses in the gap. Tolerating a gap of some rounds would instead stall a member that rebooted in them.
+The leavers could vouch for it after the handover, but only with retired keys, which was not built.
+
 **Tests.** `restart.ModelReservesNoRoundForTwoLogs` searches three logs, all orders of requests and restarts of peers, and finds each of its five mutations. It covers one member set.
 `sim.FirstMachineStopsBehindPartition` forks without the reservations or without the ballots. Also `sim.SecondMachineWaitsForRoundsOfFirst`, `restart.RevokedMatchReservesNoRoundOfSecondMachine`,
 `guard.GuardSignsOnlyInReservedRounds` and `guard.HandoverKeepsConfirmationOnlyIfItsRoundIsReserved`. The simulator no longer excuses a conflict between two processes of one member.

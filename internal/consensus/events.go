@@ -83,7 +83,7 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 	case *wire.Subscription:
 		e.topology.HandleSubscription(sender, body)
 	default:
-		if sender.IsMember() && !e.member.IsOffender(sender) {
+		if !e.recovery.HandleLateRenewal(sender, message) && sender.IsMember() && !e.member.IsOffender(sender) {
 			e.routeMemberMessage(sender, message)
 		}
 	}

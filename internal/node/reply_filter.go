@@ -20,5 +20,11 @@ func (n *node) admitFrame(from transport.PeerID, identityKey [32]byte, frame []b
 			return false
 		}
 	}
+	if wire.HasBodyType[*wire.ReservationRenewal](frame) {
+		// A handover's certificate can overtake the last renewals of the outgoing set.
+		if message, err := wire.Decode(frame); err == nil && uint64(message.Progress.SetNumber)+1 == uint64(latest.MemberSet.Number) {
+			return restart.IsReplyKeyValid(n.trust.GetVerifier(message.Progress.SetNumber), nil, protocol.MemberID(from), identityKey)
+		}
+	}
 	return restart.IsReplyKeyValid(latest, n.services.membership.GetNamedSet(), protocol.MemberID(from), identityKey)
 }

@@ -85,6 +85,8 @@ type Fence struct {
 	// rivalHorizon extends horizon. It is zero, or the position after the last one that a witness has reserved for another log.
 	rivalHorizon signer.Position
 	reservations reservations
+	// unreserved is usually nil.
+	unreserved *unreservedHandover
 	// confirmingFloor is the latest result of TakeConfirmingFloor, or zero.
 	confirmingFloor signer.Position
 	isConfirmed     bool

@@ -21,11 +21,15 @@ func (f *Fence) FollowHandover(handover *protocol.Header, startUnixMillis int64)
 	isDateTrusted := f.setNumber >= f.log.GetMinSetNumber()
 	// Without a reservation for the handover's round, another machine may have had witnesses of that set, and have signed there.
 	lastRound, isCarried := f.carryReservation()
-	if f.isConfirmed && isCarried && isDateTrusted && handover.TimeUnixMillis > startUnixMillis-marginMillis {
-		// The set was in office until about the start, so its matches have excluded its witnesses. Only those of the next set remain.
-		f.log.SetConfirmedSet(handover.NextMemberSetHash)
-	}
 	next := NewFence(f.state, f.log, f.self)
+	if f.isConfirmed && isDateTrusted && handover.TimeUnixMillis > startUnixMillis-marginMillis {
+		// The set was in office until about the start, so its matches have excluded its witnesses. Only those of the next set remain.
+		if isCarried {
+			f.log.SetConfirmedSet(handover.NextMemberSetHash)
+		} else if next.setNumber == f.setNumber+1 {
+			next.unreserved = &unreservedHandover{f.reservations, handover}
+		}
+	}
 	if wasInOffice := isDateTrusted && handover.TimeUnixMillis > startUnixMillis+marginMillis; wasInOffice && isCarried {
 		next.isConfirmed = f.isConfirmed && !CoversHandover(f.state, f.log.GetFloor())
 		if f.IsAboveHorizon(signer.Position{SetNumber: f.setNumber, Round: handover.Round}) {
@@ -36,6 +40,40 @@ func (f *Fence) FollowHandover(handover *protocol.Header, startUnixMillis int64)
 		}
 	}
 	*f = *next
+}
+
+// unreservedHandover is the handover to the current member set, whose certificate has overtaken the reservations for its round.
+type unreservedHandover struct {
+	reservations
+	header *protocol.Header
+}
+
+// InheritHandover makes the fence accept the late reservations that previous, which it replaces, has accepted.
+func (f *Fence) InheritHandover(previous *Fence) {
+	if previous != nil && previous.setNumber == f.setNumber {
+		f.unreserved = previous.unreserved
+	}
+}
+
+// AwaitsLateReservations reports whether AddLateReservation can have an effect.
+func (f *Fence) AwaitsLateReservations() bool { return f.unreserved != nil && !f.isConfirmed }
+
+// AddLateReservation takes a reservation from another member of the previous set. Once they cover the handover's round, matches count only in the current set.
+func (f *Fence) AddLateReservation(member protocol.MemberID, reservation protocol.Reservation) {
+	if !f.AwaitsLateReservations() {
+		return
+	}
+	if f.unreserved.addReservation(member, reservation); f.unreserved.computeLastRound() < f.unreserved.header.Round {
+		return
+	}
+	f.log.SetConfirmedSet(f.unreserved.header.NextMemberSetHash)
+	f.unreserved, f.thresholds = nil, nil
+	for replier, stored := range f.replies {
+		if stored.IsMatch {
+			f.addMatch(replier)
+		}
+	}
+	f.UpdateConfirmation()
 }
 
 // IsReplyKeyValid reports whether an unsigned reply of member counts on a link with identityKey. named is the latest named member set, or nil.

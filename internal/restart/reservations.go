@@ -99,6 +99,13 @@ func (r *reservations) listFields(getField func(protocol.Reservation) uint64) []
 	return fields
 }
 
+func (r *reservations) addReservation(member protocol.MemberID, reservation protocol.Reservation) {
+	if held := r.latest[member]; reservation.LastRound < held.LastRound && reservation.RivalBallot <= held.RivalBallot {
+		reservation.LastRound = held.LastRound
+	}
+	r.latest[member], r.isOutdated = reservation, true
+}
+
 func (r *reservations) setBallot(ballot uint64) {
 	if ballot != r.ballot {
 		r.ballot, r.lastRound, r.isOutdated = ballot, 0, true
@@ -117,10 +124,7 @@ func (r *reservations) computeLastRound() uint64 {
 // AddReservation takes a reservation for this log from another member of the current member set.
 func (f *Fence) AddReservation(member protocol.MemberID, reservation protocol.Reservation) {
 	r := &f.reservations
-	if held := r.latest[member]; reservation.LastRound < held.LastRound && reservation.RivalBallot <= held.RivalBallot {
-		reservation.LastRound = held.LastRound
-	}
-	r.latest[member], r.isOutdated = reservation, true
+	r.addReservation(member, reservation)
 	if f.log.IsRiskAccepted() && f.log.MatchesMarker() {
 		// The operator's decision replaces the last witness and the wait for the rivals' rounds.
 		if ballot := selectHighest(r.listFields(func(held protocol.Reservation) uint64 { return held.Ballot }), r.quorumSize-1); ballot > r.ballot {

@@ -129,10 +129,12 @@ func (r *Recovery) StartRecovery() {
 	if !r.hasLease {
 		r.Probe.Nonce = m.Random.Uint64()
 	}
+	previous := r.fence
 	r.progress = progress{
 		startedAt: m.Now.Monotonic, nextAskAt: m.Now.Monotonic + r.getAskInterval(),
 		fence: restart.NewFence(m.State, r.log, m.Self.ID), refusers: make(map[*local.Peer]bool), verifying: make(map[*local.Peer]bool),
 	}
+	r.fence.InheritHandover(previous)
 	r.SetSignerWindow(r.signerWindow)
 	r.confirmContact(m.Now.Monotonic)
 	r.askPeers(len(m.Members))

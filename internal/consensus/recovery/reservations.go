@@ -102,6 +102,30 @@ func (r *Recovery) HandleRenewal(sender *local.Peer, claimed wire.Progress, rene
 	}
 }
 
+// HandleLateRenewal takes a renewal of the previous member set, whose sender may have left since. It reports whether message is one.
+func (r *Recovery) HandleLateRenewal(sender *local.Peer, message *wire.Message) bool {
+	m := r.member
+	if m.Verifier.MemberSet.Number == 0 {
+		return false
+	}
+	previous := m.Trust.GetVerifier(m.Verifier.MemberSet.Number - 1)
+	switch body := message.Body.(type) {
+	case *wire.ReservationRenewal:
+		isLate := message.Progress.SetNumber == previous.MemberSet.Number
+		if isLate && previous.MemberSet.FindMember(sender.ID) != nil && signer.AreNoncesRelated(body.LogNonce, r.log.GetLogNonce()) {
+			r.fence.AddLateReservation(sender.ID, body.Reservation)
+		}
+		return isLate
+	case *protocol.RoundReport:
+		isLate := body.Nonce == 0 && body.MemberSetHash == previous.MemberSetHash
+		if isLate && r.hasLease && !r.IsPast && r.signatureChecks.AdmitCost(m.Now.Monotonic, sender.ID, 1) {
+			m.Actions.RoundReports = append(m.Actions.RoundReports, body)
+		}
+		return isLate
+	}
+	return false
+}
+
 // relayRenewal passes a signed renewal to the remote signer. A peer can cause two signature checks in each renewal interval, and two in a second.
 func (r *Recovery) relayRenewal(sender *local.Peer, report *protocol.RoundReport) {
 	m, record := r.member, r.peers.GetState(sender)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/wire"
@@ -160,4 +161,45 @@ func TestBareQuorumWithBrokenRouteRelaysReservations(t *testing.T) {
 			require.Equal(t, batch+80, s.oracle.getCommittedCount(), "memberCount=%d areLinksClosed=%t\n%s", memberCount, areLinksClosed, s.describeMembers())
 		}
 	}
+}
+
+// isStalledAfterReplacement delays or drops the renewals of the outgoing set for member 1, from some rounds before a replacement. It is then needed for the quorum.
+func isStalledAfterReplacement(t *testing.T, isDropped bool) bool {
+	s := startChangingCluster(t, 1, 0)
+	target := s.members[1]
+	s.members[2].submitRequests(s.approveLastingReplacement(0))
+	var held []func()
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		kind, epochLength := getMessageKind(message), uint64(s.scenario.Parameters.EpochLength)
+		isNamed := s.getHead().NextMemberSetHash != protocol.Hash{} && s.getHead().NextMemberSetHash != s.verifier.MemberSetHash
+		if to != target.id || message.Progress.SetNumber > 0 || !isNamed || message.Progress.Batch%epochLength < epochLength/2 {
+			return false
+		}
+		if kind == "ReservationRenewal" {
+			held = append(held, func() { target.processes[0].scheduleDelivery(from, message) })
+		}
+		return kind == "ReservationRenewal" || kind == "RecoveryReply" || kind == "RoundReport"
+	}})
+	require.True(t, s.runUntil(time.Minute, func() bool { return target.processes[0].status.SetNumber == 1 }))
+	for _, m := range s.members[2:5] {
+		m.killProcesses(false)
+	}
+	s.runFor(time.Second)
+	require.Equal(t, consensus.ReasonVoteLogUnconfirmed, target.processes[0].status.Reason)
+	for _, deliver := range held {
+		if !isDropped {
+			deliver()
+		}
+	}
+	require.NotEmpty(t, held)
+	return isStalledUntilRecover(t, target)
+}
+
+func TestRenewalsThatFollowHandoverConfirmLog(t *testing.T) {
+	require.False(t, isStalledAfterReplacement(t, false))
+}
+
+// Expected failure: another machine can have had witnesses in the rounds that were not reserved, as when a remote signer's node restarts then.
+func TestKnownIssueLostRenewalsAtReplacementStallBareQuorum(t *testing.T) {
+	knownissue.RequireReproduced(t, isStalledAfterReplacement(t, true))
 }

@@ -48,6 +48,14 @@ func (g *Guard) AddRoundReport(report *protocol.RoundReport) error {
 	s, fence := g.state, g.restart.fence
 	isReply, round := report.Nonce != 0 && g.GetLogState() != restart.LogConfirmed, s.Round
 	isRequested := report.Requester == g.self && signer.AreNoncesRelated(report.LogNonce, g.log.GetLogNonce())
+	if report.Nonce == 0 && isRequested && fence.AwaitsLateReservations() && report.MemberSetHash != s.Verifier.MemberSetHash {
+		previous := s.Trust.GetVerifier(fence.GetSetNumber() - 1)
+		if err := g.verifyReport(previous, report, report.MemberSetHash == previous.MemberSetHash); err != nil {
+			return err
+		}
+		fence.AddLateReservation(report.Member, report.Reservation)
+		return nil
+	}
 	if isReply {
 		// A report for an earlier grant may still be in flight, and is only refused. After a pause the node needs another grant.
 		if report.Nonce != g.restart.probe.Nonce && !g.restart.isNonceGranted {
@@ -58,9 +66,8 @@ func (g *Guard) AddRoundReport(report *protocol.RoundReport) error {
 	if err := g.checkRound(report.MemberSetHash, round, 0); err != nil {
 		return err
 	}
-	index, isMember := s.Verifier.MemberSet.FindIndex(report.Member)
-	if !isMember || report.Member == g.self || !isRequested || !s.Verifier.VerifyIdentitySignature(index, report.BuildMessage(s.Verifier.NetworkID), report.Signature) {
-		return fmt.Errorf("%w: expected a round report that another member has signed for nonce %d and this vote log", ErrRefused, g.restart.probe.Nonce)
+	if err := g.verifyReport(s.Verifier, report, isRequested); err != nil {
+		return err
 	}
 	if !isReply {
 		fence.AddReservation(report.Member, report.Reservation)
@@ -70,6 +77,14 @@ func (g *Guard) AddRoundReport(report *protocol.RoundReport) error {
 	fence.UpdateConfirmation()
 	if !fence.HasHorizon() && fence.HasWitnesses() {
 		fence.TakeWitnessedHorizon()
+	}
+	return nil
+}
+
+func (g *Guard) verifyReport(verifier *protocol.Verifier, report *protocol.RoundReport, isRequested bool) error {
+	index, isMember := verifier.MemberSet.FindIndex(report.Member)
+	if !isMember || report.Member == g.self || !isRequested || !verifier.VerifyIdentitySignature(index, report.BuildMessage(verifier.NetworkID), report.Signature) {
+		return fmt.Errorf("%w: expected a round report that another member has signed for nonce %d and this vote log", ErrRefused, g.restart.probe.Nonce)
 	}
 	return nil
 }
