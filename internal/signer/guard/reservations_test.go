@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
@@ -102,4 +103,23 @@ func TestSignerKeepsHorizonThatItHasGranted(t *testing.T) {
 		f.ReadClocks()
 	}
 	f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
+}
+
+// Member 4 replaces member 3. Members 1 and 4 are a bare quorum with the guard, whose reservations end before the handover's round.
+func TestLateReservationsOfOutgoingSetCount(t *testing.T) {
+	for lastRound, expected := range map[uint64]restart.LogState{8: restart.LogConfirmed, 7: restart.LogUnconfirmed} {
+		c := newMemberChange(t, 4, testnet.Edit{Leaving: idList{3}, JoinCount: 1}, 0)
+		f := c.startMachine(true)
+		f.addReservations(false, protocol.Reservation{LastRound: 5}, 1, 3)
+		renewals := []*protocol.RoundReport{f.buildReport(1, 1), f.buildReport(3, 1)}
+		c.followHandover(f)
+		require.False(t, f.addReports(1, 4))
+		for _, renewal := range renewals {
+			renewal.Nonce, renewal.Reservation = 0, protocol.Reservation{LastRound: lastRound}
+			require.ErrorIs(t, f.AddRoundReport(renewal), ErrRefused)
+			renewal.Signature = f.network.Keys[renewal.Member].SignIdentity(renewal.BuildMessage(f.state.Verifier.NetworkID))
+			require.NoError(t, f.AddRoundReport(renewal))
+		}
+		require.Equal(t, expected, f.GetLogState(), "lastRound=%d", lastRound)
+	}
 }
