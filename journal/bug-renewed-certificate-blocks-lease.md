@@ -1,15 +1,15 @@
-# After recover, a renewed certificate kept the only node from the lease
+# After recover, a renewed certificate keeps the only node from the lease
 
-Found by a model testing the [fix for empty standbys](bug-empty-standby-forks-restored-network.md) on real processes.
+Open. Found by a model testing the [fix for empty standbys](bug-empty-standby-forks-restored-network.md) on real processes.
 
-**How it showed.** A node had renewed its certificate with the documented commands, which append to the signer's list. After `recover` of a lost log, the signer awaited a node for the old certificate, and the stall went on.
+**How it showed.** A node had renewed its certificate with the documented commands, which appended to the signer's list. After `recover` of a lost log, the signer awaited a node for the old certificate, and the stall went on.
 
-**Cause.** The signer counted each listed certificate as a node.
+**Cause.** The signer counts each listed certificate as a node.
 
-**Fix.** A node lists the hashes of the certificates that it has used in its data directory, and in its heartbeats. It stands for those that also have its subject.
+**What changed.** The documented commands now write the list anew, so a renewal leaves no old certificate in it.
 
-**Rejected.** The subject alone: two nodes with one subject would let an empty standby answer for an imported history, which forks a restored network. The list alone: a standby's data directory can be a copy.
+**A fix that was undone.** A node listed the certificates that it had used in its data directory, and stood for those with its subject. A further model cloned a node's data directory for a standby with the same subject.
+After a restore that standby answered for the node, which held the imported history, and the network forked.
+The clone has every file and certificate that the renewed node has, so nothing that a node reports can tell them apart. Only the operator knows.
 
-**Test.** `remote.RestoredSignerAwaitsNoCertificateThatItsNodeHasRenewed`.
-
-**Open.** A certificate that the data directory does not list cannot be told from that of an absent node: `remote.KnownIssueUnrecordedCertificateBlocksLeaseAfterRecover`.
+**Test.** `remote.KnownIssueReplacedCertificateBlocksLeaseAfterRecover`.

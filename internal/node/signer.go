@@ -23,7 +23,7 @@ func (n *node) connectSigner(ctx context.Context) error {
 	}
 	client := &failover.SignerClient{Changed: make(chan struct{}, 1)}
 	client.Client = &remote.Client{
-		Config: n.config.Signer, DataDirectory: n.config.DataDirectory, NetworkID: n.getVerifier().NetworkID, Logger: n.logger,
+		Config: n.config.Signer, NetworkID: n.getVerifier().NetworkID, Logger: n.logger,
 		ReadWallClock: n.environment.ReadWallClock, HandleChange: func() { channels.SendSignal(client.Changed) },
 	}
 	if _, err := n.config.Signer.Channel.LoadTLSConfig(); err != nil {

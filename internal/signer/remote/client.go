@@ -28,10 +28,8 @@ type Status struct {
 
 // Client keeps a node connected to its signer. Its methods are safe for concurrent use.
 type Client struct {
-	Config    *config.SignerClient
-	NetworkID protocol.Hash
-	// DataDirectory is the node's. It is written only once BuildReport is set.
-	DataDirectory string
+	Config        *config.SignerClient
+	NetworkID     protocol.Hash
 	Logger        *slog.Logger
 	ReadWallClock func() time.Time
 	// HandleChange is called when the session, the role or the progress in the status changes. It must not block.
@@ -43,9 +41,6 @@ type Client struct {
 
 	status  atomic.Pointer[Status]
 	channel config.ChannelReloader
-	// certificate is that of the latest session.
-	certificate []byte
-	used        usedCertificates
 }
 
 // GetStatus returns the current status.
@@ -58,7 +53,6 @@ func (client *Client) GetStatus() (status Status) {
 
 // RunSessions connects again and again until ctx ends.
 func (client *Client) RunSessions(ctx context.Context) {
-	defer client.used.writers.Wait()
 	// The limits are separate, so that a failed dial does not hide why the next session ends.
 	dialWarnings, sessionWarnings := &rate.Sometimes{Interval: warningInterval}, &rate.Sometimes{Interval: warningInterval}
 	for isRunning := true; isRunning; isRunning = channels.WaitForDelay(ctx, heartbeatInterval) {
@@ -83,7 +77,7 @@ func (client *Client) openSession(ctx context.Context) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig.NextProtos, client.certificate = listProtocolNames(client.NetworkID), tlsConfig.Certificates[0].Certificate[0]
+	tlsConfig.NextProtos = listProtocolNames(client.NetworkID)
 	dialContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(dialContext, "tcp", client.Config.Address)
@@ -102,7 +96,6 @@ func (client *Client) exchangeHeartbeats(session *Session) error {
 		heartbeat := &request{method: methodHeartbeat, hasLinks: client.HasLinks.Load()}
 		if buildReport := client.BuildReport.Load(); buildReport != nil {
 			heartbeat.nodeReport = (*buildReport)()
-			heartbeat.nodeReport.UsedCertificates = client.used.listHashes(client.DataDirectory, client.certificate, client.Logger)
 		}
 		result, err := session.performCall(heartbeat)
 		if timeout.Stop(); err != nil {

@@ -145,31 +145,18 @@ func TestLeasePassesFromHolderWhoseDiskHangsRepeatedly(t *testing.T) {
 	require.Equal(t, time.Second, f.runUntilPass(diskFaultTimeout, &f.standby, &f.primary))
 }
 
-// isGrantedAfterRenewal reports whether a node gets the lease while a certificate with absentSubject is absent, which its data directory lists if isRecorded.
-func isGrantedAfterRenewal(t *testing.T, absentSubject string, isRecorded bool) bool {
-	renewed, absent := &x509.Certificate{Raw: []byte("renewed"), RawSubject: []byte("acme")}, &x509.Certificate{Raw: []byte("absent"), RawSubject: []byte(absentSubject)}
-	f, dataDirectory := &leaseFixture{now: time.Unix(1, 0)}, t.TempDir()
-	f.lease = lease{contenders: []*contender{&f.primary}, changedAt: f.now, restoration: &restoration{absentNodes: []*x509.Certificate{absent, renewed}}}
-	if isRecorded {
-		_, err := recordCertificate(dataDirectory, absent.Raw)
-		require.NoError(t, err)
+// Expected failure: the signer cannot tell a replaced certificate from that of an absent standby.
+func TestKnownIssueReplacedCertificateBlocksLeaseAfterRecover(t *testing.T) {
+	isGranted := func(certificates ...*x509.Certificate) bool {
+		f := &leaseFixture{now: time.Unix(1, 0)}
+		f.lease = lease{contenders: []*contender{&f.primary}, changedAt: f.now, restoration: &restoration{absentNodes: slices.Clone(certificates)}}
+		f.primary.report = NodeReport{IsStarted: true, LatestBatch: 15}
+		f.restoration.addReport(certificates[0], f.primary.report)
+		return f.runUntilPass(time.Minute, &f.primary) > 0
 	}
-	hashes, err := recordCertificate(dataDirectory, renewed.Raw)
-	require.NoError(t, err)
-	f.primary.report = NodeReport{IsStarted: true, LatestBatch: 15, UsedCertificates: hashes}
-	f.restoration.addReport(renewed, f.primary.report)
-	return f.runUntilPass(time.Minute, &f.primary) > 0
-}
-
-func TestRestoredSignerAwaitsNoCertificateThatItsNodeHasRenewed(t *testing.T) {
-	require.True(t, isGrantedAfterRenewal(t, "acme", true))
-	require.False(t, isGrantedAfterRenewal(t, "standby", true), "the data directory is a copy of the absent node's")
-}
-
-// Expected failure: without the record, the signer cannot tell a replaced certificate from that of an absent standby with the same subject.
-func TestKnownIssueUnrecordedCertificateBlocksLeaseAfterRecover(t *testing.T) {
-	require.True(t, isGrantedAfterRenewal(t, "acme", true), "control: the node has recorded the certificate")
-	knownissue.RequireReproduced(t, !isGrantedAfterRenewal(t, "acme", false))
+	renewed, replaced := &x509.Certificate{Raw: []byte("renewed")}, &x509.Certificate{Raw: []byte("replaced")}
+	require.True(t, isGranted(renewed), "control: only the current certificate is listed")
+	knownissue.RequireReproduced(t, !isGranted(renewed, replaced))
 }
 
 func TestRestoredSignerTakesLeaseFromStandbyWhileOtherNodeImports(t *testing.T) {

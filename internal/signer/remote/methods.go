@@ -92,7 +92,6 @@ func (s *server) handleHeartbeat(session *serverSession, call *request, result *
 	if !session.report.IsStarted {
 		s.lease.restoration.addReport(session.certificate, call.nodeReport)
 	}
-	s.lease.restoration.removeReplacedNodes(session.certificate, call.nodeReport)
 	if session.setReport(time.Now(), call.nodeReport); s.lease.restoration.awaitsNodes() {
 		s.restorationWarnings.Do(func() {
 			s.logger.Warn("no node gets the lease, because an absent one may hold an imported history; start it, or remove it from node_certificates_file and restart the signer",

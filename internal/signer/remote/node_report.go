@@ -1,13 +1,10 @@
 package remote
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"crypto/x509"
 	"slices"
 	"time"
 
-	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
@@ -21,8 +18,6 @@ type NodeReport struct {
 	LatestBatch uint64
 	// HasDiskFault means that a late or failing sync of the archive keeps the node from voting.
 	HasDiskFault bool
-	// UsedCertificates holds the SHA-256 hashes of the certificates that the node of this archive has connected with.
-	UsedCertificates []protocol.Hash
 }
 
 // Transcode implements [codec.Value].
@@ -30,7 +25,6 @@ func (report *NodeReport) Transcode(c *codec.Codec) {
 	c.Bool(&report.IsStarted)
 	c.Uint64(&report.LatestBatch)
 	c.Bool(&report.HasDiskFault)
-	codec.Slice(c, &report.UsedCertificates, maxUsedCertificateCount)
 }
 
 func (node *contender) setReport(now time.Time, report NodeReport) {
@@ -66,17 +60,6 @@ type restoration struct {
 func (state *restoration) addReport(certificate *x509.Certificate, report NodeReport) {
 	if state != nil && report.IsStarted {
 		state.absentNodes, state.latestBatch = slices.DeleteFunc(state.absentNodes, certificate.Equal), max(state.latestBatch, report.LatestBatch)
-	}
-	state.removeReplacedNodes(certificate, report)
-}
-
-// removeReplacedNodes stops awaiting the certificates that a renewal has replaced by certificate. Neither condition suffices:
-// two nodes can have one subject, and a standby's data directory can be a copy of the other node's.
-func (state *restoration) removeReplacedNodes(certificate *x509.Certificate, report NodeReport) {
-	if state != nil && report.IsStarted {
-		state.absentNodes = slices.DeleteFunc(state.absentNodes, func(absent *x509.Certificate) bool {
-			return bytes.Equal(absent.RawSubject, certificate.RawSubject) && slices.Contains(report.UsedCertificates, sha256.Sum256(absent.Raw))
-		})
 	}
 }
 
