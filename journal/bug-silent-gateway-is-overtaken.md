@@ -19,6 +19,8 @@ Listed as a known issue without a fix. A model testing second gateways then show
   - A retired key could invent a predecessor of a running gateway. The renewal at a rotation now settles all earlier records. Test: `RecordsOfRetiredKeyStopNoGateway`.
   - After a takeover, a gateway reported although the successor that it had displaced had not, and a slow start kept a rank from before another gateway's. Tests: `ThirdGatewayWaitsForOneThatCrashedBeforeTakeover`, `GatewayThatSignsLateIsAwaitedAtNextFailover`.
   - A gateway that was stopped just after it had signed that it was drained had no connection, and announced nothing. It now dials its peers, until one lists the report. Test: `GatewayThatIsStoppedAtItsLastEntryReleasesSuccessor`.
+  - The report of a waiting gateway's stop did not say whom it awaited, so two spares released each other. Reports of stops displaced a draining record. Tests: `StoppedSparesDoNotReleaseEachOther`, `ReportsOfStopsDoNotDisplaceDrainingRecord`.
+  - A moved directory did not report for its former address if its record was active, or after a restart. Test: `MovedDirectoryOfCrashedGatewayReleasesSuccessor`.
   - A waiting successor did not report its stop, and peers passed on a stop for only 32 batches. Tests: `CanceledFailoverNeedsNoOption`, `ReportOfStopOutlastsRestartsOfPeers`.
 - **Test:** `gateway.NoEntryOvertakesThoseOfUnreachableGateway`, `gateway.SuccessorWaitsForStoppedDrainingGateway`, `gateway.SigningOutageAcrossRotationKeepsOrder`, `gateway.RandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder`.
   The test of a superseded gateway with a full disk required the overtaking. `gateway.SuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned` replaces it.

@@ -54,7 +54,7 @@ func (client *Client) checkFirstCertificate(ctx context.Context, streamNodeURL s
 		if nodeURL == streamNodeURL {
 			return nil
 		}
-		latest, err := client.fetchLatestBatch(ctx, nodeURL)
+		latest, err := fetchDocument(ctx, client, nodeURL+"/v1/batches/latest?allow_stale=true", document.VerifyCertificate)
 		if err == nil && time.UnixMilli(latest.TimeUnixMillis).Sub(certifiedAt) > maxAge+time.Since(receivedAt) {
 			cancel(fmt.Errorf("%w: the stream starts at batch=%d, and another node has batch %d", ErrStalled, first.Batch, latest.Batch))
 		}

@@ -166,7 +166,12 @@ func TestWatchStopsWhenEveryNodeIsInvalid(t *testing.T) {
 func TestLyingNodeCannotStartWatchAtOldBatch(t *testing.T) {
 	startMillis := time.Now().Add(-time.Hour).UnixMilli()
 	longChain := network.BuildChain(200, func(header *protocol.Header) { header.TimeUnixMillis = startMillis + 500*int64(header.Batch) })
-	honest := startHonestNode(t, longChain...)
+	stale := startFaultyNode(t, func(response http.ResponseWriter, request *http.Request) {
+		if !request.URL.Query().Has("allow_stale") {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = fmt.Fprint(response, encodeCertificate(t, longChain[199]))
+	})
 	recent := startFaultyNode(t, func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != "/v1/events" {
 			http.NotFound(response, request)
@@ -176,7 +181,7 @@ func TestLyingNodeCannotStartWatchAtOldBatch(t *testing.T) {
 	})
 	var causes []error
 	options := client.WatchOptions{OnRetry: func(err error) { causes = append(causes, err) }}
-	err := newClient(t, startConstantNode(t, encodeEvents(t, longChain[0]), false), recent, honest.URL).Watch(t.Context(), options, func(event client.Event) error {
+	err := newClient(t, startConstantNode(t, encodeEvents(t, longChain[0]), false), recent, stale).Watch(t.Context(), options, func(event client.Event) error {
 		assert.EqualValues(t, 199, event.Certificate.Batch)
 		return errFinished
 	})

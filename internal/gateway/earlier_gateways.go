@@ -36,6 +36,8 @@ type earlierGateways struct {
 	successor *peer.Record
 	// startBatch is the rank of this gateway, which must outlast the deletion of its identity.
 	startBatch uint64
+	// abandoned holds the last records of the gateways for which this one has yet to report that no other needs to wait.
+	abandoned []peer.Record
 }
 
 // Transcode implements [codec.Value].
@@ -45,6 +47,7 @@ func (earlier *earlierGateways) Transcode(c *codec.Codec) {
 	codec.Optional(c, &earlier.draining)
 	codec.Optional(c, &earlier.successor)
 	c.Uint64(&earlier.startBatch)
+	codec.Slice(c, &earlier.abandoned, protocol.MaxMemberCount)
 }
 
 // orderState belongs to renewRecords.
@@ -54,14 +57,12 @@ type orderState struct {
 	stored []byte
 	// startRecord is the record with which the data directory was opened.
 	startRecord peer.Record
-	// publishedAt is when the first record with processID was published. hasRefreshed is set once peers have listed the member's records since.
+	// publishedAt is when the first record with processID was published. hasRefreshed is set once peers have listed the member's records since,
+	// and hasTimedOut once other gateways have had time to report.
 	processID    uint64
 	publishedAt  time.Time
 	hasRefreshed bool
-	// abandoned holds the last records of the gateways for which this one has yet to report that no other needs to wait.
-	abandoned []peer.Record
-	// displacingAddress is that of a later gateway whose predecessor is this one, or "".
-	displacingAddress string
+	hasTimedOut  bool
 	// cursor is the member's. Since advancedAt it is unchanged, and this gateway holds entries for draining.
 	cursor     uint64
 	advancedAt time.Time
@@ -93,8 +94,8 @@ func (gateway *gateway) loadOrderState() error {
 // applyOrderState follows the first SetRecord.
 func (gateway *gateway) applyOrderState() {
 	order := gateway.order
-	if order.startRecord = *gateway.identity.record; order.startRecord.Role != peer.RoleActive && order.startRecord.Address != gateway.config.PeerAddress {
-		order.abandoned = []peer.Record{order.startRecord} // The directory has moved, and its entries with it.
+	if order.startRecord = *gateway.identity.record; order.startRecord.Address != gateway.config.PeerAddress {
+		order.abandoned = replaceRecord(order.abandoned, order.startRecord) // The directory has moved, and its entries with it.
 	}
 	for _, record := range []*peer.Record{order.draining, order.successor} {
 		if record != nil {
@@ -114,15 +115,15 @@ func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.Ow
 			order.processID, order.startBatch, order.publishedAt, order.hasRefreshed = own.ProcessID, own.GetStartBatch(), time.Now(), false
 		}
 		order.hasRefreshed = order.hasRefreshed || isRefreshed
-		hasTimedOut := time.Since(order.publishedAt) >= computeSilenceTimeout(gateway.Chain.GetLatest())
-		gateway.removePredecessors(records, hasTimedOut)
-		gateway.settleEarlierGateways(state, records, hasTimedOut && gateway.config.AbandonsEarlierGateways)
+		order.hasTimedOut = time.Since(order.publishedAt) >= computeSilenceTimeout(gateway.Chain.GetLatest())
+		gateway.removePredecessors(records)
+		gateway.settleEarlierGateways(state, records, order.hasTimedOut && gateway.config.AbandonsEarlierGateways)
 		gateway.HoldsRuns.Store(order.settledBatch == 0 && (!order.hasRefreshed || len(order.predecessors) > 0))
 		if !state.isResuming && !gateway.IsSuperseded.Load() {
 			// Where too few peers answer, no batch is sealed, and entries must still be taken.
-			gateway.AwaitsPredecessor.Store(len(order.predecessors) > 0 || !order.hasRefreshed && !hasTimedOut)
+			gateway.AwaitsPredecessor.Store(len(order.predecessors) > 0 || !order.hasRefreshed && !order.hasTimedOut)
 		}
-		gateway.publishOrderRefusal(order, hasTimedOut && !state.isResuming)
+		gateway.publishOrderRefusal(order, order.hasTimedOut && !state.isResuming)
 	}
 	if encoded := codec.Encode(&order.earlierGateways); !bytes.Equal(encoded, order.stored) {
 		err := segmentlog.WriteRecordFile(gateway.getPath(earlierGatewaysFileName), segmentlog.Record{Payload: encoded}, gateway.config.Testing.FaultHook)
@@ -142,10 +143,13 @@ func (gateway *gateway) addOtherGateways(records peer.OwnRecords) {
 			order.predecessors = replaceRecord(order.predecessors, *predecessor)
 		}
 	default:
-		if order.successor, order.displacingAddress = &active, ""; predecessor != nil && predecessor.Address == ownAddress {
-			order.displacingAddress = active.Address
-		}
+		order.successor = &active
 	}
+	// A later process has used that address, so this directory is an old copy, or has moved back.
+	order.abandoned = slices.DeleteFunc(order.abandoned, func(held peer.Record) bool {
+		later := records.Predecessor
+		return held.Address == ownAddress || later != nil && later.Address == held.Address && later.Batch > held.Batch
+	})
 }
 
 // replaceRecord returns records with added as the only one of its address.
@@ -154,7 +158,7 @@ func replaceRecord(records []peer.Record, added peer.Record) []peer.Record {
 }
 
 // removePredecessors removes those that have reported. One whose entries this data directory has or follows gets only until hasTimedOut to do so.
-func (gateway *gateway) removePredecessors(records peer.OwnRecords, hasTimedOut bool) {
+func (gateway *gateway) removePredecessors(records peer.OwnRecords) {
 	order := gateway.order
 	isSettled := order.startBatch <= order.settledBatch
 	order.predecessors = slices.DeleteFunc(order.predecessors, func(held peer.Record) bool {
@@ -162,10 +166,11 @@ func (gateway *gateway) removePredecessors(records peer.OwnRecords, hasTimedOut 
 			return true
 		}
 		isCovered := held.Batch <= order.settledBatch || held.Address == order.startRecord.Address && held.Batch <= order.startRecord.Batch
-		awaitedOnlyThis := held.Address == order.displacingAddress && slices.ContainsFunc(slices.Concat(records.Secondaries, records.Expired), func(report peer.Record) bool {
-			return report.Address == held.Address && report.Batch > held.Batch && report.Role == peer.RoleAwaiting && !report.HasTLSKey()
+		awaitedOnlyThis := slices.ContainsFunc(slices.Concat(records.Secondaries, records.Expired), func(report peer.Record) bool {
+			return report.Address == held.Address && report.Batch > held.Batch && report.Role == peer.RoleAwaiting && !report.HasTLSKey() &&
+				report.ProcessID == order.startRecord.ProcessID
 		})
-		if !awaitedOnlyThis && (!isCovered || !hasTimedOut) {
+		if !awaitedOnlyThis && (!isCovered || !order.hasTimedOut) {
 			return false
 		}
 		order.abandoned = replaceRecord(order.abandoned, held)
@@ -206,7 +211,7 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 // reportAbandonedGateway signs one record for an abandoned gateway, for which later data directories would otherwise wait again.
 func (gateway *gateway) reportAbandonedGateway(ctx context.Context, batch *chain.Batch) error {
 	order := gateway.order
-	if order.abandoned = slices.DeleteFunc(order.abandoned, gateway.Peers.HasReported); len(order.abandoned) == 0 || !order.hasRefreshed {
+	if order.abandoned = slices.DeleteFunc(order.abandoned, gateway.Peers.HasReported); len(order.abandoned) == 0 || !order.hasRefreshed || !order.hasTimedOut {
 		return nil
 	}
 	err := gateway.announceReport(ctx, peer.Record{Batch: batch.Number, Role: peer.RoleDrained, Address: order.abandoned[0].Address})

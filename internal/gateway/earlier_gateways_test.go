@@ -357,12 +357,16 @@ func TestGatewayThatSignsLateIsAwaitedAtNextFailover(t *testing.T) {
 func TestMovedDrainingGatewayKeepsItsRank(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
-		second := first.addGateway(c.TempDir())
+		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
 		expected := c.startDrain(first, second)
-		first.stopGateway()
-		first.config.PeerAddress = "moved." + first.config.PeerAddress
-		first.startGateway()
-		time.Sleep(period)
+		// Its first start at the new address reaches no peer.
+		for _, isConnected := range []bool{false, true} {
+			first.stopGateway()
+			first.config.PeerAddress = "moved:1"
+			setConnected(isConnected)
+			first.startGateway()
+			time.Sleep(4 * period)
+		}
 		c.checkDrain(first, second, expected)
 	})
 }
@@ -411,6 +415,57 @@ func TestCanceledFailoverNeedsNoOption(t *testing.T) {
 		second.stopGateway()
 		c.startAndWait(first)
 		c.checkStreams()
+	})
+}
+
+func TestStoppedSparesDoNotReleaseEachOther(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		third := second.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		first.postBacklog("a")
+		first.stopGateway()
+		for _, spare := range []*firm{second, third, second} {
+			spare.startGateway()
+			time.Sleep(20 * period)
+			spare.stopGateway()
+		}
+		third.startGateway()
+		third.requireWaitsFor(second)
+	})
+}
+
+func TestReportsOfStopsDoNotDisplaceDrainingRecord(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		latest := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		first.postBacklog("a")
+		c.startAndWait(latest)
+		first.stopGateway()
+		for range 3 {
+			latest.stopGateway()
+			latest = latest.addGateway(c.TempDir())
+			c.startAndWait(latest)
+		}
+		latest.postKey("later")
+		latest.requireWaitsFor(first)
+	})
+}
+
+func TestMovedDirectoryOfCrashedGatewayReleasesSuccessor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		expected := first.postBacklog("a")
+		first.stopGateway()
+		second.startGateway()
+		time.Sleep(8 * period)
+		first.config.PeerAddress = "moved." + first.config.PeerAddress
+		c.startAndWait(first)
+		c.checkDrain(first, second, append(expected, first.postKey("later")))
 	})
 }
 

@@ -191,9 +191,9 @@ func (gateway *gateway) publishRecord(ctx context.Context, state *recordState, b
 func (gateway *gateway) reportStop(ctx context.Context) {
 	last := *gateway.identity.record
 	hasEntries := func() bool { return len(gateway.Queue.GetSnapshot().Pending) > 0 || gateway.Queue.HasMissingEntries() }
-	role, order := peer.RoleDrained, gateway.order
+	report, order := peer.Record{Role: peer.RoleDrained, ProcessID: gateway.processID, Address: gateway.config.PeerAddress}, gateway.order
 	if len(order.predecessors) > 0 {
-		role = peer.RoleAwaiting // Only that predecessor accepts this report.
+		report.Role, report.ProcessID = peer.RoleAwaiting, order.predecessors[0].ProcessID
 	}
 	if hasEntries() || len(order.predecessors) > 1 || !gateway.hasPublished() || gateway.IsFormerMember() {
 		return
@@ -209,11 +209,8 @@ func (gateway *gateway) reportStop(ctx context.Context) {
 	}
 	// The node signs one record for each batch, and another gateway of the member may have asked first.
 	for batch := range gateway.Chain.IterateLatest(ctx) {
-		if batch.Number > last.Batch {
-			err := gateway.announceReport(ctx, peer.Record{Batch: batch.Number, Role: role, ProcessID: gateway.processID, Address: gateway.config.PeerAddress})
-			if !errors.As(err, new(*document.Problem)) {
-				return
-			}
+		if report.Batch = batch.Number; batch.Number > last.Batch && !errors.As(gateway.announceReport(ctx, report), new(*document.Problem)) {
+			return
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,5 +86,19 @@ func TestDamagedBatchesAreRepairedFromPeers(t *testing.T) {
 		f.stopGateway()
 		c.startAndWait(f)
 		f.checkProofs(c.checkStreams())
+	})
+}
+
+func TestGatewayFetchesPrunedCertificatesFasterThanPeersMayAskItsNode(t *testing.T) {
+	const batchCount, peerRequestsPerSecond = 200, 50
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.firms[3]
+		c.startAndWait(c.firms...)
+		f.stopGateway()
+		time.Sleep(batchCount * period)
+		f.firstNodeBatch.Store(c.chain.latest.GetValue())
+		startedAt := time.Now()
+		c.startAndWait(f)
+		require.Less(c, time.Since(startedAt), batchCount*time.Second/peerRequestsPerSecond)
 	})
 }

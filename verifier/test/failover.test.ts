@@ -109,7 +109,7 @@ test('a lying node cannot start a watch at an old batch', async (context) => {
   const pool = new NodePool(store, [OWN_URL, 'http://second.invalid', 'http://third.invalid'], {});
   const buildCertificate = (batch: number) => ({ batch, time_unix_ms: batch * PERIOD_MILLIS });
   context.mock.method(globalThis, 'fetch', async (url: string) => new Response(`event: certificate\ndata: ${url.startsWith(OWN_URL) ? 1 : 199}\n\n`));
-  context.mock.method(pool, 'fetchLatestBatch', async ({ remote }: NodeSession) => buildCertificate(remote === pool.nodes[2] ? 200 : 1));
+  context.mock.method(pool, 'fetchLatestBatch', async ({ remote }: NodeSession, query: string) => buildCertificate(remote === pool.nodes[2] && query === '?allow_stale=true' ? 200 : 1));
   context.mock.method(pool, 'verifyEvent', async (content: Uint8Array) => ({
     document: buildCertificate(Number(Buffer.from(content).toString())), header: { round: 1n, parentRound: 0n, time: 0n, memberSetHash: store.sets[0]?.hash },
   }));

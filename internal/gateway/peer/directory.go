@@ -49,6 +49,7 @@ const (
 	RoleDraining
 	RoleDrained
 	// RoleAwaiting is like RoleDraining, but this gateway or its unreported predecessor may also still take entries.
+	// Without a TLS key, the gateway has stopped without entries, and ProcessID is that of its only unreported predecessor.
 	RoleAwaiting
 )
 
@@ -151,7 +152,10 @@ func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecord
 		}
 		secondaries := append([]*verifiedRecord{added}, slices.DeleteFunc(slices.Clone(held.secondaries), hasAddress)...)
 		slices.SortStableFunc(secondaries, compareRecords)
-		held.secondaries = secondaries[max(0, len(secondaries)-maxSecondaryCount):]
+		if held.secondaries = secondaries; len(secondaries) > maxSecondaryCount {
+			index := max(0, slices.IndexFunc(secondaries, func(secondary *verifiedRecord) bool { return !secondary.MayHaveEntries() }))
+			held.secondaries = slices.Delete(secondaries, index, index+1)
+		}
 		return held, slices.Contains(held.secondaries, added)
 	case added.supersedesRecord(held.active):
 		if held.active != nil && held.active.Address != added.Address {
@@ -171,7 +175,7 @@ func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecord
 // hasReported reports whether the gateway of earlier has since signed a secondary record without RoleAwaiting, or has become active again.
 func (held memberRecords) hasReported(earlier *verifiedRecord) bool {
 	return held.active != nil && slices.ContainsFunc(append([]*verifiedRecord{held.active}, held.secondaries...), func(later *verifiedRecord) bool {
-		isAwaiting := later.Role == RoleAwaiting && later.GetStartBatch() == earlier.GetStartBatch()
+		isAwaiting := later.Role == RoleAwaiting && (!later.HasTLSKey() || later.GetStartBatch() == earlier.GetStartBatch())
 		return later.Address == earlier.Address && later.supersedesRecord(earlier) && !isAwaiting
 	})
 }

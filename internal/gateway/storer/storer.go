@@ -254,8 +254,10 @@ func (storer *storer) serveCertificate(ctx context.Context, request *peer.Reques
 		stored, storeErr := storer.Certificates.ReadCertificate(request.Batch)
 		if storeErr == nil {
 			return codec.Encode(stored), nil
-		} else if err := storer.certificateRate.Wait(storer.Lifetime); err != nil {
-			return nil, err
+		} else if request.Sender != storer.Member {
+			if err := storer.certificateRate.Wait(storer.Lifetime); err != nil {
+				return nil, err
+			}
 		}
 		certificate, err := storer.Chain.Node.GetCertificate(ctx, request.Batch)
 		if chain.IsPruned(err) && errors.Is(storeErr, store.ErrNoCertificate) {

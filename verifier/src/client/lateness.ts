@@ -50,7 +50,7 @@ export async function checkFirstCertificate(pool: NodePool, streamNode: RemoteNo
   const requests = new Deadline(signal);
   try {
     await Promise.all(pool.nodes.filter((node) => node !== streamNode).map(async (node) => {
-      const latest = await pool.fetchLatestBatch(new NodeSession(node, requests.signal)).catch(() => undefined);
+      const latest = await pool.fetchLatestBatch(new NodeSession(node, requests.signal), '?allow_stale=true').catch(() => undefined);
       if (latest && latest.time_unix_ms - first.time_unix_ms > maxAgeMillis + performance.now() - receivedAt) {
         throw new TimeoutError(`the stream starts at batch=${first.batch}, and another node has batch ${latest.batch}`);
       }
