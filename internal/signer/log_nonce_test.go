@@ -89,6 +89,21 @@ func TestCancelledRiskRestoresStateBeforeIt(t *testing.T) {
 	}
 }
 
+// A node whose batches lag behind its vote log downloads certificates that it signed before the loss.
+func TestCancelledRiskKeepsEarlierLossAccepted(t *testing.T) {
+	m := newUnusedMachine(t)
+	m.signStatement(t, protocol.TypePrepare, 3)
+	m.files[0], m.files[1] = new(signertest.File), new(signertest.File)
+	m.acceptRisk(t)
+	m.signStatement(t, protocol.TypePrepare, 5)
+	m.acceptRisk(t)
+	m.marker = signertest.Marker{}
+	rebooted := m.startSigner(t)
+	for round, expectedIsAccounted := range map[uint64]bool{3: true, 5: true, 6: false} {
+		require.Equal(t, expectedIsAccounted, rebooted.Contains(Position{Round: round}, buildRequest(protocol.TypePrepare, round, 0).Statement), "round=%d", round)
+	}
+}
+
 // Member 1 has fenced since the loss of the records, and member 2 has not.
 func TestAcceptedRiskFillsRecordsOnlyOfLostLog(t *testing.T) {
 	for isLost, expected := range map[bool]uint64{true: RecordEmpty, false: RecordUnknown} {
