@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/signertest"
 )
 
 // addReservations gives the guard a report of each member with reservation. A renewal has no nonce.
@@ -121,5 +122,31 @@ func TestLateReservationsOfOutgoingSetCount(t *testing.T) {
 			require.NoError(t, f.AddRoundReport(renewal))
 		}
 		require.Equal(t, expected, f.GetLogState(), "lastRound=%d", lastRound)
+	}
+}
+
+// The fault model counts this member as faulty. Members 1 and 3 have reserved the first machine's rounds, and 3 lies.
+// The second machine gets the same replies from members 2 and 3 if the first is dead, when `recover` must end the stall.
+func TestRecoverOnSecondMachineContradictsVote(t *testing.T) {
+	for _, isRiskAccepted := range []bool{true, false} {
+		first, second := startFixture(t), startFixture(t)
+		first.addReservations(false, protocol.Reservation{LastRound: 8}, 1, 3)
+		require.NoError(t, first.setHorizon(0))
+		if second.marker = (signertest.Marker{}); isRiskAccepted {
+			require.NoError(t, signer.AcceptRisk([2]signer.File{second.files[0], second.files[1]}, signer.Options{Marker: &second.marker}))
+		}
+		second.restartGuard(nil)
+		second.peerRecords = first.peerRecords
+		second.addReservations(false, protocol.Reservation{Ballot: 1, LastRound: 100}, 2, 3)
+		require.NoError(t, second.setHorizon(0))
+		for first.state.Round < 4 {
+			first.endRound(protocol.TypeSkip, nil)
+			second.endRound(protocol.TypeSkip, nil)
+		}
+		vote, otherHeader := first.buildAsked(protocol.TypePrepare, first.buildHeader(1)), second.buildHeader(1)
+		first.requireResult(nil, vote)
+		otherHeader.TimeUnixMillis++
+		signed, err := second.SignStatement(second.buildAsked(protocol.TypePrepare, otherHeader))
+		require.Equal(t, isRiskAccepted, err == nil && signed.Statement.ConflictsWith(&vote.Statement), "isRiskAccepted=%t: %v", isRiskAccepted, err)
 	}
 }
