@@ -13,7 +13,7 @@ import (
 
 func TestStartRetriesWriteOnlyWhileDiskIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, freedAt := &node{logger: slog.New(slog.DiscardHandler)}, time.Now().Add(time.Minute)
+		logger, freedAt := slog.New(slog.DiscardHandler), time.Now().Add(time.Minute)
 		write := func() error {
 			if time.Now().Before(freedAt) {
 				return syscall.ENOSPC
@@ -22,8 +22,8 @@ func TestStartRetriesWriteOnlyWhileDiskIsFull(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.ErrorIs(t, n.retryWhileDiskFull(ctx, write), errStopped)
-		require.NoError(t, n.retryWhileDiskFull(t.Context(), write))
-		require.ErrorIs(t, n.retryWhileDiskFull(t.Context(), func() error { return syscall.EIO }), syscall.EIO)
+		require.ErrorIs(t, retryWhileDiskFull(ctx, logger, write), errStopped)
+		require.NoError(t, retryWhileDiskFull(t.Context(), logger, write))
+		require.ErrorIs(t, retryWhileDiskFull(t.Context(), logger, func() error { return syscall.EIO }), syscall.EIO)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"time"
 
@@ -82,14 +83,14 @@ func (n *node) awaitAdmission(ctx context.Context) error {
 		return nil
 	})
 	service.RunManager(waiting)
-	if err := errors.Join(group.Wait(), n.retryWhileDiskFull(ctx, n.handovers.Sync)); err != nil || n.identity.ID != membership.NoMember {
+	if err := errors.Join(group.Wait(), retryWhileDiskFull(ctx, n.logger, n.handovers.Sync)); err != nil || n.identity.ID != membership.NoMember {
 		return err
 	}
 	return errStopped
 }
 
 // retryWhileDiskFull returns the first result of write that is no lack of space, or errStopped once ctx has ended.
-func (n *node) retryWhileDiskFull(ctx context.Context, write func() error) error {
+func retryWhileDiskFull(ctx context.Context, logger *slog.Logger, write func() error) error {
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		err := write()
@@ -97,7 +98,7 @@ func (n *node) retryWhileDiskFull(ctx context.Context, write func() error) error
 			return err
 		}
 		warnings.Do(func() {
-			n.logger.Error("the disk is full; this node starts once its data directory has room", "error", err)
+			logger.Error("the disk is full; this node starts once it has room", "error", err)
 		})
 		if !channels.WaitForDelay(ctx, time.Second) {
 			return errStopped

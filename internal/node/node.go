@@ -141,8 +141,19 @@ func newNode(configuration *config.Config, environment Environment) *node {
 }
 
 // Run runs the member that configuration describes until ctx ends.
-func Run(ctx context.Context, configuration *config.Config, environment Environment) error {
+func Run(ctx context.Context, configuration *config.Config, environment Environment) (err error) {
 	hosttuning.ResetTimerSlack()
+	// Only a start fails for a lack of space. It closes what it has opened, so a retry equals a restart.
+	// A node that is stopped between two attempts returns the error of the last one.
+	_ = retryWhileDiskFull(ctx, environment.applyDefaults().Logger, func() error {
+		err = runWithRestarts(ctx, configuration, environment)
+		return err
+	})
+	return err
+}
+
+// runWithRestarts starts the node again after errSignerReturned.
+func runWithRestarts(ctx context.Context, configuration *config.Config, environment Environment) error {
 	for {
 		n := newNode(configuration, environment)
 		var runContext context.Context

@@ -77,3 +77,19 @@ func TestObsoleteVotesAreNotLogged(t *testing.T) {
 	// Each missed batch has queued two votes.
 	require.Less(t, syncCount.Load(), int64(missedBatchCount))
 }
+
+func TestStartOnFullDiskWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	var openCount atomic.Int32
+	cluster.Members[0].Environment.OpenVoteLog = func(path string) (signer.File, error) {
+		// The first attempt has created one copy of the log by then.
+		if count := openCount.Add(1); count == 2 || count == 3 {
+			return nil, syscall.ENOSPC
+		}
+		return signer.OpenLogFile(path)
+	}
+	cluster.StartAll()
+	cluster.StopMember(3)
+	cluster.WaitForProgress(0, 3)
+}
