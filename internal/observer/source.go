@@ -27,6 +27,8 @@ const (
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
 	// linearProbeCount batches below a source's lost latest one are requested one by one, and earlier ones at growing distances.
 	linearProbeCount = 8
+	// maxAttemptDuration limits how long the catch-up waits for a source after its status, because the source chooses the number of requests.
+	maxAttemptDuration = 5 * time.Second
 	// repeatedLogInterval separates two log lines about the same kind of failure of one source.
 	repeatedLogInterval = time.Minute
 )
@@ -95,7 +97,13 @@ func newSources(config Config, destination *store) ([]*source, error) {
 func fetchHandovers(ctx context.Context, sources []*source) {
 	var requests sync.WaitGroup
 	for _, s := range sources {
-		requests.Go(func() { s.reportError(ctx, s.fetchHandovers(ctx)) })
+		requests.Go(func() {
+			err := s.fetchHandovers(ctx)
+			// The catch-up does not wait for a second timeout of a silent source.
+			if s.reportError(ctx, err); errors.Is(err, context.DeadlineExceeded) {
+				s.recordAttempt()
+			}
+		})
 	}
 	requests.Wait()
 }
@@ -140,6 +148,7 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		return err
 	}
 	s.status.Store(status)
+	defer time.AfterFunc(maxAttemptDuration, s.recordAttempt).Stop()
 	if s.store.hasLostHandover() {
 		if err := s.fetchHandovers(ctx); err != nil {
 			return err

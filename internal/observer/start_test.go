@@ -2,6 +2,7 @@ package observer_test
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"strings"
@@ -129,4 +130,27 @@ func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {
 	}
 	running.waitForStall(t, uint64(len(times)))
 	require.Contains(t, running.fetchAnswer(t, "/v1/batches/9999?allow_stale=true"), "batch-not-found")
+}
+
+func TestFaultySourceDoesNotProlongCatchUp(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	honestURL := startSource(t, network, network.BuildChain(5, nil)).URL
+	faultyURL := startFilter(t, honestURL, func(response http.ResponseWriter, request *http.Request) bool {
+		switch {
+		case request.URL.Path == "/v1/status":
+			_ = json.NewEncoder(response).Encode(document.Status{NetworkID: network.Verifier.NetworkID, State: document.StateVoting, Batch: 1 << 40})
+		case strings.HasPrefix(request.URL.Path, "/v1/batches/"):
+			time.Sleep(time.Second)
+			response.Header().Set("Content-Type", "application/problem+json")
+			response.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(response).Encode(document.Problem{Type: document.ProblemCatchingUp, Status: http.StatusServiceUnavailable})
+		default:
+			return false
+		}
+		return true
+	})
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), honestURL, faultyURL))
+	running.waitForStall(t, 5)
+	waitUntil(t, func(t *assert.CollectT) { require.NotContains(t, running.fetchAnswer(t, "/v1/status"), "catching_up") })
 }
