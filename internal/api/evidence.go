@@ -23,8 +23,10 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 	var body []byte
 	proofs := server.config.Accused.GetSnapshot(hasPreference(request, document.PreferProvisional))
 	view, accused := server.applyFreshness(response, server.getView(), freshness), proofs.ListAccused()
+	// A disputed history sets IsForked too, but halts no node.
+	isHaltedByFork := view.IsForked && view.State == document.StateHalted
 	switch {
-	case len(accused) == 0 && !view.IsForked && (!view.mayAnswer() || view.HasUnstoredProof || server.hasConvictions()):
+	case len(accused) == 0 && !isHaltedByFork && (!view.mayAnswer() || view.HasUnstoredProof || server.hasConvictions()):
 		err = view.explainUnavailable("the list of accused members")
 	case !includesProofs:
 		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: accused})

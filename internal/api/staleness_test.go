@@ -87,6 +87,14 @@ func TestStaleNodeAnswersAboutThePresentOnlyIfAllowed(t *testing.T) {
 	})
 }
 
+func TestOnlyProvedForkLetsStaleNodeServeEmptyEvidenceList(t *testing.T) {
+	for state, expected := range map[document.State]string{document.StateHalted: `"accused":[]`, document.StateRecovering: "catching-up"} {
+		runWithStatus(t, api.NodeStatus{State: state, IsStale: true, IsForked: true}, func(t *testing.T, node *simulatedNode) {
+			assert.Contains(t, node.startGet("/v1/evidence")(), expected, "state=%s", state)
+		})
+	}
+}
+
 func TestIsolatedNodeReportsLeaderlessRounds(t *testing.T) {
 	runWithStatus(t, isolatedStatus, func(t *testing.T, node *simulatedNode) {
 		assert.Contains(t, node.startGet("/v1/rounds/3")(), `"status":"leaderless","final":false`)
