@@ -14,6 +14,8 @@ A model testing these fixes forged an encoding with a letter O or `0x`, and pass
 
 A second model stamped a bundle of over 1 MiB, whose receipt was then "for none of the dropped files", because a file that the page did not verify was not hashed either. Every file is hashed now. Its stamped mail, tar file and audit report were "Refused", because they enclosed a certificate. Such an original is "Not checked" now, with the name of its receipt. "Original" would give a forged certificate with one leading character a tick.
 
+A third model dropped an empty `checkpoint.json` beside a receipt, which was then "Valid" under the node's genesis. That name now follows the rule of `genesis.json`. So an altered original of that name stops all checks, instead of being "Not the original".
+
 **Rejected.** Parsing the file to classify it: a forger then only has to add a trailing comma. Marking a valid certificate beside an unrelated receipt as "Not the original": users drop such sets together, so the receipt says that it matches none.
 
 **Tests.** `web/test/files.test.ts`.

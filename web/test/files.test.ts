@@ -192,6 +192,13 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.ok(await page.locator("#verdicts").evaluate((list) => list.scrollHeight <= list.clientHeight + 1));
   });
 
+  await context.test("a failed download of a checkpoint is refused beside a receipt", async () => {
+    for (const [index, content] of ["", '{"error":"bad gateway"}'].entries()) {
+      assert.deepEqual(await listOutcomes({ "checkpoint.json": content, [`p${index}.json`]: await stampContents(url, "contract") }), ["refused", "failed"]);
+      assert.deepEqual(await listOutcomes({ [`restored${index}.json`]: genesis }), ["loaded"]);
+    }
+  });
+
   await context.test("a failed download of the genesis is refused beside a receipt", async () => {
     assert.deepEqual(await listOutcomes({ "genesis.json": '{"error":"bad gateway"}', "o1.json": await stampContents(url, "contract") }), ["refused", "failed"]);
   });

@@ -16,7 +16,7 @@ export interface FileVerdict {
 const MAX_BUNDLE_SIZE = 1 << 20;
 const HANDOVERS_TIMEOUT_MS = 2000;
 const MAX_LINE_COUNT = 20;
-const GENESIS_FILE_NAME = "genesis.json";
+const TRUST_FILE_KINDS = new Map<string, Kind>([["genesis.json", "genesis"], ["checkpoint.json", "checkpoint"]]);
 
 /** A container, such as a mail, a tar file or a report, encloses a document but is none. */
 type Kind = "genesis" | "checkpoint" | "document" | "container" | "token" | "other";
@@ -52,19 +52,19 @@ async function classifyFile(file: File): Promise<{ kind: Kind; mayBeOriginal: bo
   if (type !== "checkpoint" && type !== "genesis" && (hasEncoding || /"header_hash"\s*:/.test(text)) && DOCUMENT_TYPE_PATTERN.test(text)) {
     return { kind: isContainer(rawText) ? "container" : "document", mayBeOriginal: false, hasDigest: /"type"\s*:\s*"(receipt|seal|entry_proof)"/.test(text) };
   }
-  // The node's genesis must not stand in for an empty or damaged one of the user's.
-  const isNamedGenesis = file.name === GENESIS_FILE_NAME;
-  const kind = type === "checkpoint" || type === "genesis" ? type : isNamedGenesis ? "genesis" : "other";
+  // The node's genesis must not stand in for an empty or damaged genesis or checkpoint of the user's.
+  const namedKind = TRUST_FILE_KINDS.get(file.name);
+  const kind = type === "checkpoint" || type === "genesis" ? type : namedKind ?? "other";
   const hasNetworkFields = hasEncoding || /"(network_id|identity_key)"\s*:\s*"[0-9a-f]{64}"/i.test(text);
-  return { kind, mayBeOriginal: !hasNetworkFields && (!isNamedGenesis || isJSONObject(rawText)), hasDigest: false };
+  return { kind, mayBeOriginal: !hasNetworkFields && (!namedKind || isJSONObject(rawText)), hasDigest: false };
 }
 
 /** Beside a receipt, seal or entry proof, a "type" field or a name alone does not make an original file a genesis or a checkpoint. */
-async function classifyFiles(files: File[], isGenesisNameDecisive: boolean): Promise<Map<File, Kind>> {
+async function classifyFiles(files: File[], isNameDecisive: boolean): Promise<Map<File, Kind>> {
   const classified = [];
   for (const file of files) classified.push({ file, ...(await classifyFile(file)) });
   const mayHaveOriginal = classified.some(({ hasDigest }) => hasDigest);
-  return new Map(classified.map(({ file, kind, mayBeOriginal }) => [file, mayHaveOriginal && mayBeOriginal && !(isGenesisNameDecisive && file.name === GENESIS_FILE_NAME) ? "other" : kind]));
+  return new Map(classified.map(({ file, kind, mayBeOriginal }) => [file, mayHaveOriginal && mayBeOriginal && !(isNameDecisive && TRUST_FILE_KINDS.has(file.name)) ? "other" : kind]));
 }
 
 async function readDroppedFile(file: File): Promise<Uint8Array> {
@@ -94,8 +94,8 @@ function summarizeFile(fileName: string, verdicts: Verdict[], success: FileVerdi
 }
 
 /** Verifies the files of one drop: a genesis first, then a checkpoint, then the rest, which must fit one history. */
-export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean, isGenesisNameDecisive = false): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
-  const kinds = await classifyFiles(files, isGenesisNameDecisive);
+export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean, isNameDecisive = false): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
+  const kinds = await classifyFiles(files, isNameDecisive);
   const readFiles = (kind: string) => Promise.all(files.filter((file) => kinds.get(file) === kind).map(async (file) => ({ file, name: file.name, content: await readContent(file) })));
   const [genesisFiles, checkpointFiles] = [await readFiles("genesis"), await readFiles("checkpoint")];
   const loaded = trust.replaceGenesis(genesisFiles, checkpointFiles);
@@ -123,8 +123,8 @@ export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: 
     return { file, verdict, claims, isDocument: kinds.get(file) === "document" || kinds.get(file) === "container", isContainer: kinds.get(file) === "container" };
   });
   await compareOriginals([...roots, ...unreadFiles, ...results]);
-  // A file of that name that is no original is the user's genesis, such as a failed download.
-  if (results.some(({ file, verdict }) => file.name === GENESIS_FILE_NAME && verdict.outcome !== "matched" && kinds.get(file) === "other")) return verifyFiles(trust, files, isNodeReachable, true);
+  // A file of that name that is no original is the user's genesis or checkpoint, such as a failed download.
+  if (results.some(({ file, verdict }) => TRUST_FILE_KINDS.has(file.name) && verdict.outcome !== "matched" && kinds.get(file) === "other")) return verifyFiles(trust, files, isNodeReachable, true);
   if ([...kinds.values()].includes("token")) {
     for (const { verdict } of results.filter(({ verdict, isDocument }) => !isDocument && (verdict.outcome === "refused" || verdict.outcome === "mismatched"))) {
       [verdict.outcome, verdict.text] = ["failed", 'This may be an RFC 3161 token or its original, which the page cannot check. Use "laketon verify --file".'];
