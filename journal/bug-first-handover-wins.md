@@ -37,7 +37,7 @@ An earlier note rejected the second rule, because `f` liars and one misled node 
 | After a vote in a forged set, skip the logged certificates of unknown sets | The forgers chose that vote's set number and round, and the signer signs nothing below them. The operator has to replace `member.set` anyway, and a new vote log is safe then. |
 
 **What remains.** A node that reaches only the forgers has the inputs of an honest network with their history: `node.KnownIssueIsolatedNodeTrustsForgedHandover`, `consensus.KnownIssueEmptyMachineVotesInRetiredSet`, `consensus.KnownIssueVoteInForgedSetBlocksRestoration`.
-A node that ran on behind a partition, and the pages after the first 10 s, get only the second rule. So does one whose queries a flood suppresses for 10 s, or while no source has a new handover. A standby gets only the first.
+A node that ran on behind a partition, and the pages after the first 10 s, get only the second rule. So does one whose queries a flood suppresses for 10 s, or while no source has a new handover. A standby gets the second [from its lease holder](bug-standby-serves-disputed-history.md).
 
 **Tests.** `node.EmptyNodeFetchesHandoverBeforeItsFirstLink`, `node.EmptyNodeDoesNotStartOnConflictingHandovers` and `node.NodeWithForgedHandoverToAuthenticSetServesNoCertificate` fail without the rules.
 `members.OnlyOverAThirdOfLatestSetRefuteHandovers` guards the threshold.

@@ -28,8 +28,9 @@ func FuzzSharedPageAndNodesResponse(f *testing.F) {
 	f.Add(codec.Encode(&sharedPage{
 		lottery: new(lottery.State), directory: new(wire.Directory), health: &sharedHealth{VoterCount: 3}, requests: new(wire.SetRequests), transfer: new(evidence.Transfer),
 	}))
+	f.Add(codec.Encode(&digestPage{digest: new(wire.HandoverDigest), isDisputed: true}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		for _, value := range []codec.Value{new(sharedPage), new(wire.NodesResponse)} {
+		for _, value := range []codec.Value{new(sharedPage), new(digestPage), new(wire.NodesResponse)} {
 			if codec.Decode(encoded, value) == nil {
 				require.Equal(t, encoded, codec.Encode(value))
 			}

@@ -20,10 +20,11 @@ const (
 	firstRequestPage
 )
 
-// The pages of remote.TopicMember that hold a historyPage.
+// The pages of remote.TopicMember that hold a historyPage or a digestPage.
 const (
 	historyRequestPage uint16 = 1<<15 + iota
 	historyOfferPage
+	digestPageNumber
 )
 
 // In remote.TopicEvidence, the pages below firstClaimsPage hold transfers. Each of the others holds the claims of up to maxPageClaimantCount members.

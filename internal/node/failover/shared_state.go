@@ -48,6 +48,8 @@ type sharedState struct {
 
 	hasOtherNode atomic.Bool
 	holderHealth atomic.Pointer[sharedHealth]
+	// holderDigest is the latest page with a digest that was read, or nil while this node has the links.
+	holderDigest atomic.Pointer[digestPage]
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex
@@ -111,6 +113,8 @@ func (state *sharedState) readPages(ctx context.Context, session *remote.Session
 		} else if page := new(historyPage); codec.Decode(content, page) == nil {
 			state.history.adoptRequest(page)
 			state.config.Backfill.OfferCertificates(state.config.Signing.Self, page.certificates)
+		} else if page := new(digestPage); codec.Decode(content, page) == nil && page.digest != nil {
+			state.holderDigest.Store(page)
 		}
 	})
 	state.hasOtherNode.Store(hasOtherNode)
@@ -133,6 +137,7 @@ func (state *sharedState) publishLottery(setting lottery.State) {
 
 func (state *sharedState) publishMemberPages() {
 	state.publishSeals(nil)
+	state.exchangeDigest()
 	state.publishLottery(state.config.Lottery.GetState())
 	directory, pending := state.config.Members.ExportState()
 	state.publishPage(pageKey{remote.TopicMember, addressesPage}, &sharedPage{nodeAddress: state.address, directory: directory})

@@ -26,7 +26,7 @@ type Board struct {
 	// hasCaughtUp means that some snapshot of this process has lacked no batch.
 	hasCaughtUp atomic.Bool
 
-	// IsHistoryDisputed is set while more members than can be faulty trust other handovers.
+	// IsHistoryDisputed is set while more members than can be faulty trust other handovers, or a standby's lease holder disputes them.
 	IsHistoryDisputed atomic.Bool
 	// IsVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
 	IsVoteLogFull atomic.Bool

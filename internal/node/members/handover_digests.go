@@ -19,7 +19,9 @@ type digestComparison struct {
 	// dissenters holds the members of the set dissentSetNumber whose latest digest for that set differed.
 	dissenters       map[protocol.MemberID]struct{}
 	dissentSetNumber uint32
-	sends            []consensus.Send
+	// isDisputedByHolder is set at a standby whose lease holder is disputed, or trusts other handovers.
+	isDisputedByHolder bool
+	sends              []consensus.Send
 }
 
 // computeDigest requires that the trust store has the member set setNumber.
@@ -75,15 +77,35 @@ func (c *digestComparison) isDisputed() bool {
 	return c.dissentSetNumber == latest.MemberSet.Number && len(c.dissenters) > protocol.ComputeFaultLimit(latest.GetMemberCount())
 }
 
+// setHolderDigest takes nil if no other node holds the lease. A digest for a later set is compared by a call after this node has reached it.
+func (c *digestComparison) setHolderDigest(digest *wire.HandoverDigest, isHolderDisputed bool) {
+	c.isDisputedByHolder = digest != nil &&
+		(isHolderDisputed || digest.SetNumber <= c.trust.GetLatestVerifier().MemberSet.Number && digest.Digest != c.computeDigest(digest.SetNumber))
+}
+
+// ExportDigest returns the digest for the latest member set, and whether this node's peers dispute it.
+func (service *Service) ExportDigest() (digest *wire.HandoverDigest, isDisputed bool) {
+	defer service.lockManager()()
+	number := service.trust.GetLatestVerifier().MemberSet.Number
+	return &wire.HandoverDigest{SetNumber: number, Digest: service.digests.computeDigest(number)}, service.digests.isDisputed()
+}
+
+// SetHolderDigest gives a standby the result of ExportDigest at the holder of the lease. A nil digest discards the previous one.
+func (service *Service) SetHolderDigest(digest *wire.HandoverDigest, isHolderDisputed bool) {
+	defer service.lockManager()()
+	service.digests.setHolderDigest(digest, isHolderDisputed)
+	service.reportDispute()
+}
+
 // reportDispute reports no fork to the peers, because that would count towards halting them.
 func (service *Service) reportDispute() {
-	isDisputed := service.digests.isDisputed()
+	isDisputed := service.digests.isDisputed() || service.digests.isDisputedByHolder
 	if service.isHistoryDisputed == nil || service.isHistoryDisputed.Swap(isDisputed) == isDisputed {
 		return
 	}
 	if service.engine.WakeLoop(); isDisputed {
-		service.logger.Error("more members than can be faulty trust other handovers, so this node serves no certificates: its history may be forged with retired keys. "+
+		service.logger.Error("more members than can be faulty, or this member's lease holder, dispute the handovers, so this node serves no certificates: its history may be forged with retired keys. "+
 			"Compare member.set with other members'. If it differs, delete the data directory and the vote log, and restore member.set from a trusted member",
-			"member_set", service.digests.dissentSetNumber, "members", slices.Sorted(maps.Keys(service.digests.dissenters)))
+			"member_set", service.digests.dissentSetNumber, "members", slices.Sorted(maps.Keys(service.digests.dissenters)), "is_disputed_by_holder", service.digests.isDisputedByHolder)
 	}
 }

@@ -56,3 +56,21 @@ func TestLaterHandoverEndsDispute(t *testing.T) {
 	next.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
 	require.False(t, comparison.isDisputed())
 }
+
+func TestStandbyFollowsLatestDigestOfHolder(t *testing.T) {
+	own, other := buildComparison(0), buildComparison(1)
+	for _, test := range []struct {
+		digest                     *wire.HandoverDigest
+		isHolderDisputed, expected bool
+	}{
+		{&wire.HandoverDigest{SetNumber: 2, Digest: own.computeDigest(2)}, true, true},
+		{&wire.HandoverDigest{SetNumber: 2, Digest: own.computeDigest(2)}, false, false},
+		{&wire.HandoverDigest{SetNumber: 1, Digest: other.computeDigest(1)}, false, true},
+		{nil, false, false},
+		{&wire.HandoverDigest{SetNumber: 1, Digest: own.computeDigest(1)}, false, false},
+		{&wire.HandoverDigest{SetNumber: 3}, false, false},
+	} {
+		own.setHolderDigest(test.digest, test.isHolderDisputed)
+		require.Equal(t, test.expected, own.isDisputedByHolder, "%+v", test)
+	}
+}

@@ -1,0 +1,35 @@
+package failover
+
+import (
+	"cmp"
+
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/signer/remote"
+	"laketon.example/laketon/internal/wire"
+)
+
+// digestPage holds the result of the holder's comparison of handovers, which a standby has no links for. It never decodes as another page.
+type digestPage struct {
+	// digest is nil unless the publisher has the member's links.
+	digest     *wire.HandoverDigest
+	isDisputed bool
+}
+
+// Transcode implements [codec.Value].
+func (page *digestPage) Transcode(c *codec.Codec) {
+	c.Constant("pageKind", 0xfe)
+	codec.Optional(c, &page.digest)
+	c.Bool(&page.isDisputed)
+}
+
+// exchangeDigest follows a complete read, because the pages of ended sessions precede that of the current holder.
+func (state *sharedState) exchangeDigest() {
+	published := new(digestPage)
+	if state.client.HasLinks.Load() {
+		state.holderDigest.Store(nil)
+		published.digest, published.isDisputed = state.config.Members.ExportDigest()
+	}
+	received := cmp.Or(state.holderDigest.Load(), new(digestPage))
+	state.config.Members.SetHolderDigest(received.digest, received.isDisputed)
+	state.publishPage(pageKey{remote.TopicMember, digestPageNumber}, published)
+}

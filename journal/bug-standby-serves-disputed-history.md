@@ -1,0 +1,16 @@
+# A standby served a history that its lease holder knew to be disputed
+
+Found by a model testing [the comparison of handovers](bug-first-handover-wins.md).
+
+**Symptom.** A node and its standby held a handover that retired keys had forged. The node stopped serving once it had linked to the current members. The standby went on serving the forged batches.
+
+**Cause.** Digests of handovers travel on links, and a standby has none.
+
+**Fix.** The holder publishes its digest, and whether that is disputed, on a page at the signer. A standby reports `history_disputed` while the latest such page is disputed, or has another digest than its own. That also covers a standby that was misled alone.
+It applies a page only after it has read all of them, because those of ended sessions come first. It discards the page when it opens links itself.
+
+**Tests.** `remote.StandbyWithForgedHandoverServesNoCertificate`, `members.StandbyFollowsLatestDigestOfHolder`. On real processes, a standby that had imported the forgery alone still served it after 40 s in 3 of 4 runs before the fix, and in 0 of 3 after it.
+
+**Cost.** A standby with the authentic history serves nothing while its holder has a forged one, because it cannot tell which of the two is right.
+
+**What remains.** A standby serves until its first read of the pages, and after a takeover until its own links have compared: `node.KnownIssueIsolatedNodeTrustsForgedHandover`.
