@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -28,6 +29,12 @@ func TestMinorityAccusesWithinADayWithoutBatches(t *testing.T) {
 		require.True(t, node.accused[0])
 		require.Empty(t, node.ListProvisionalProofs())
 	}
+}
+
+// Expected failure: the node may lack the headers that expired the proof's keys (journal/bug-minority-withholds-proof.md). The previous test is the control.
+func TestKnownIssueMinorityWithholdsProofAfterADay(t *testing.T) {
+	_, minority := proveInMinority(t, 25*time.Hour)
+	knownissue.RequireReproduced(t, !minority[0].accused[0] && len(minority[0].ListProvisionalProofs()) > 0)
 }
 
 func TestMinorityHasProvisionalProofAfterADayWithoutBatches(t *testing.T) {
