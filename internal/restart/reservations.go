@@ -101,7 +101,8 @@ func (r *reservations) listFields(getField func(protocol.Reservation) uint64) []
 
 func (r *reservations) addReservation(member protocol.MemberID, reservation protocol.Reservation) {
 	if held := r.latest[member]; reservation.LastRound < held.LastRound && reservation.RivalBallot <= held.RivalBallot {
-		reservation.LastRound = held.LastRound
+		// A round counts only with its own RivalBallot, because a relay can replay a renewal from before a rival's ballot.
+		reservation.LastRound, reservation.RivalBallot = held.LastRound, held.RivalBallot
 	}
 	r.latest[member], r.isOutdated = reservation, true
 }

@@ -150,3 +150,14 @@ func TestRecoverOnSecondMachineContradictsVote(t *testing.T) {
 		require.Equal(t, isRiskAccepted, err == nil && signed.Statement.ConflictsWith(&vote.Statement), "isRiskAccepted=%t: %v", isRiskAccepted, err)
 	}
 }
+
+// Member 3 lies, and follows each renewal of member 2, which has become another signer's witness, with one from before that.
+func TestReplayedRenewalReservesNoLaterRound(t *testing.T) {
+	f, replayed := startFixture(t), protocol.Reservation{LastRound: 3}
+	f.addReservations(false, replayed, 2, 3)
+	require.Equal(t, signer.Position{Round: 3}, f.GetWindow().LastReserved)
+	f.addReservations(true, protocol.Reservation{LastRound: 100}, 3)
+	f.addReservations(true, protocol.Reservation{LastRound: 100, RivalBallot: 1}, 2)
+	f.addReservations(true, replayed, 2)
+	require.Equal(t, signer.Position{Round: 3}, f.GetWindow().LastReserved)
+}
