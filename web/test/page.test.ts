@@ -87,8 +87,9 @@ testInBrowsers("the page of an honest cluster", async (context, page) => {
     await page.locator("#rounds").hover({ force: true });
     await requireHeldRows();
     assert.equal(String(JSON.parse(await readDownload(link)).batch), await link.innerText());
-    await page.mouse.move(0, 0);
+    // A click's focus holds no rows, so the pointer stays until Tab has moved it. Otherwise an update could replace the focused link.
     await page.keyboard.press("Tab");
+    await page.mouse.move(0, 0);
     await requireHeldRows();
     assert.equal(await page.locator("#rounds a:focus").count(), 1);
     for (let count = await page.locator("#rounds a").count(); count > 1; count--) await page.keyboard.press("Tab");
