@@ -20,10 +20,13 @@ Listed as a known issue without a fix. A model testing second gateways then show
   - After a takeover, a gateway reported although the successor that it had displaced had not, and a slow start kept a rank from before another gateway's. Tests: `ThirdGatewayWaitsForOneThatCrashedBeforeTakeover`, `GatewayThatSignsLateIsAwaitedAtNextFailover`.
   - A gateway that was stopped just after it had signed that it was drained had no connection, and announced nothing. It now dials its peers, until one lists the report. Test: `GatewayThatIsStoppedAtItsLastEntryReleasesSuccessor`.
   - The report of a waiting gateway's stop did not say whom it awaited, so two spares released each other. Reports of stops displaced a draining record. Tests: `StoppedSparesDoNotReleaseEachOther`, `ReportsOfStopsDoNotDisplaceDrainingRecord`.
+  - That report then named a process id, which a restart of the awaited gateway replaces. Its rank now matches too. Test: `CanceledFailoverNeedsNoOption`.
+  - The record with which a cut-off gateway asks its peers after a rotation said that it had drained. Test: `GatewayThatIsCutOffAtRotationReportsNoDrain`.
   - A moved directory did not report for its former address if its record was active, or after a restart. Test: `MovedDirectoryOfCrashedGatewayReleasesSuccessor`.
   - A waiting successor did not report its stop, and peers passed on a stop for only 32 batches. Tests: `CanceledFailoverNeedsNoOption`, `ReportOfStopOutlastsRestartsOfPeers`.
 - **Test:** `gateway.NoEntryOvertakesThoseOfUnreachableGateway`, `gateway.SuccessorWaitsForStoppedDrainingGateway`, `gateway.SigningOutageAcrossRotationKeepsOrder`, `gateway.RandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder`.
   The test of a superseded gateway with a full disk required the overtaking. `gateway.SuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned` replaces it.
-- **Cost:** a failover to another address needs the flag, also if the crashed gateway had nothing pending. So does a kill within a batch of a drain's end, unless that gateway starts again. A lying peer can cause the refusal at a start with an empty disk, by replaying an old record that the honest peers have forgotten. A start without peers takes 2 s longer.
+- **Cost:** a failover to another address needs the flag, also if the crashed gateway had nothing pending. So does a kill within a batch of a drain's end, unless that gateway starts again. A start without peers takes 2 s longer.
 - **What remains:** a new gateway cannot wait for one that no peer remembers. Storing the records at peers was not attempted. Test: `KnownIssueEntryOvertakesThoseOfForgottenGateway`.
   A removed firm's superseded gateway with an expired record cannot read the stream. Accepting that record would also revive each one that a leaked token has signed. Test: `KnownIssueSupersededGatewayOfRemovedFirmStaysUndecided`.
+  A liar can replay a draining record that the honest peers have forgotten, and so make a new directory wait until the flag is passed. A report could instead cover all gateways before its own, which was not attempted. Test: `KnownIssueReplayedRecordHoldsEntriesOfNewDirectory`.

@@ -168,7 +168,7 @@ func (gateway *gateway) removePredecessors(records peer.OwnRecords) {
 		isCovered := held.Batch <= order.settledBatch || held.Address == order.startRecord.Address && held.Batch <= order.startRecord.Batch
 		awaitedOnlyThis := slices.ContainsFunc(slices.Concat(records.Secondaries, records.Expired), func(report peer.Record) bool {
 			return report.Address == held.Address && report.Batch > held.Batch && report.Role == peer.RoleAwaiting && !report.HasTLSKey() &&
-				report.ProcessID == order.startRecord.ProcessID
+				(report.ProcessID == order.startRecord.ProcessID || report.GetStartBatch() == order.startRecord.GetStartBatch())
 		})
 		if !awaitedOnlyThis && (!isCovered || !order.hasTimedOut) {
 			return false

@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -408,11 +410,14 @@ func TestCanceledFailoverNeedsNoOption(t *testing.T) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
 		c.startAndWait(c.firms...)
-		require.Empty(c, first.postNewEntries(30, entry.MaxDataSize))
+		require.Empty(c, first.postNewEntries(120, entry.MaxDataSize))
 		first.stopGateway()
 		second.startGateway()
 		time.Sleep(8 * period)
 		second.stopGateway()
+		first.startGateway()
+		time.Sleep(4 * period)
+		first.stopGateway()
 		c.startAndWait(first)
 		c.checkStreams()
 	})
@@ -498,6 +503,44 @@ func TestRecordsOfRetiredKeyStopNoGateway(t *testing.T) {
 		time.Sleep(2 * period)
 		require.Empty(c, f.postNewEntries(1, 1))
 		c.checkStreams()
+	})
+}
+
+func TestKnownIssueReplayedRecordHoldsEntriesOfNewDirectory(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first, liar, keys := c.firms[3], c.firms[0].exposeServices(), c.chain.sets[0]
+		second := first.addGateway(c.TempDir())
+		// The liar has kept this record of a gateway that drained long ago, and the honest peers have restarted since.
+		replayed := peer.Record{Member: first.member, Batch: 1, Role: peer.RoleDraining, ProcessID: peer.NewProcessID(1), Address: "former:1"}
+		replayed.Signature = keys.Keys[3].SignIdentity(protocol.GatewayRecord.BuildMessage(keys.Verifier.NetworkID, 1, replayed.ComputeDigest()))
+		c.startAndWait(c.firms...)
+		time.Sleep(peer.SecondaryBatchCount * period)
+		require.NoError(c, liar.Load().Peers.AddRecord(replayed))
+		ctx, cancel := context.WithTimeout(c.Context(), period)
+		defer cancel()
+		liar.Load().Peers.AnnounceRecord(ctx, replayed)
+		c.startAndWait(second)
+		second.postKey("held")
+		time.Sleep((core.MaxLagBatchCount + 4) * period)
+		knownissue.RequireReproduced(t, strings.Contains(second.getStatus().Reason, replayed.Address))
+		second.stopGateway()
+		second.config.AbandonsEarlierGateways = true
+		second.startGateway()
+		second.waitForEmptyQueue()
+	})
+}
+
+func TestGatewayThatIsCutOffAtRotationReportsNoDrain(t *testing.T) {
+	const handoverBatch = 12
+	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}}, func(c *cluster) {
+		f := c.firms[3]
+		services, setConnected := f.exposeServices(), f.interceptDials()
+		c.startAndWait(c.firms...)
+		setConnected(false)
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch+8))
+		secondaries := services.Load().Peers.FindOwnRecords().Secondaries
+		require.Len(c, secondaries, 1)
+		require.Equal(c, peer.RoleAwaiting, secondaries[0].Role)
 	})
 }
 
