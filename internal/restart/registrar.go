@@ -40,6 +40,8 @@ type Claim struct {
 	Message wire.Body
 	// isDeferred is set once the claim has been refused for an owner without a link.
 	isDeferred bool
+	// isBallotRead is set for a query of AddRelay. It has no nonce, sender or response.
+	isBallotRead bool
 }
 
 // Response is the result of a claim. A rejected fencing request has KindQuery.
@@ -91,6 +93,9 @@ type registration struct {
 	// relays holds the latest arguments of AddRelay, and relayedRound the round of the latest renewal through them.
 	relays       []Relay
 	relayedRound uint64
+	// relayedAt is the time of that renewal. isRelayRequested is set if AddRelay has followed it.
+	relayedAt        time.Duration
+	isRelayRequested bool
 }
 
 // Registrar decides which requests and announcements of other members reach the records, and when. It is not safe for concurrent use.
@@ -181,7 +186,7 @@ func (entry *registration) isOwnerClaim(claim *Claim) bool {
 
 // isSecondProcess reports whether the sender of claim and the owner can hold the same keys. The owner's link may already use its next key.
 func (entry *registration) isSecondProcess(claim *Claim) bool {
-	return entry.ownerID != 0 && !entry.isOwnerClaim(claim) && (!claim.LacksKeys || entry.links.IsKeyShared())
+	return entry.ownerID != 0 && !claim.isBallotRead && !entry.isOwnerClaim(claim) && (!claim.LacksKeys || entry.links.IsKeyShared())
 }
 
 // updateOwner follows a claim that has reached record. After a match, a fencing request or an announcement, its sender may be signing.
@@ -231,7 +236,7 @@ func (r *Registrar) TakeBatch(now time.Duration) (batch *Batch, refusals []Respo
 			continue
 		}
 		claim := entry.queue[0]
-		if entry.isOwnerHeld(now) && !claim.LacksKeys && !isSameLog(entry.ownerNonce, claim.LogNonce) {
+		if entry.isOwnerHeld(now) && !claim.LacksKeys && !claim.isBallotRead && !isSameLog(entry.ownerNonce, claim.LogNonce) {
 			// The claim stays queued, so that it is answered as soon as the hold ends.
 			if !claim.isDeferred {
 				entry.queue[0].isDeferred, refusals = true, append(refusals, buildRefusal(claim))
@@ -285,6 +290,10 @@ func (r *Registrar) FinishBatch(now time.Duration, batch *Batch) (responses []Re
 		}
 		if entry.ballots, entry.hasBallots = outcome.Ballots, true; outcome.IsRejected {
 			claim.Kind = KindQuery
+		}
+		if claim.isBallotRead {
+			r.hasDueRenewals = true
+			continue
 		}
 		entry.updateOwner(&claim, outcome.Record)
 		status := wire.NonceStatus{LogNonce: claim.LogNonce, Record: outcome.Record}

@@ -301,3 +301,38 @@ func TestFloodCausesBoundedSyncs(t *testing.T) {
 		require.LessOrEqual(t, peer.changeCount, memberCount*(2*secondCount+2))
 	}
 }
+
+// The peer has restarted behind a broken route, so member 1 has presented nothing to this process.
+func TestRelayedRenewalHasDurableBallots(t *testing.T) {
+	const logNonce, rivalNonce = 1 << 40, 1 << 50
+	peer := newTestPeer()
+	peer.ballots[1] = signer.LogMaximum{LogNonce: rivalNonce, Value: 7}
+	peer.AddRelay(1, Relay{ID: 2, LogNonce: logNonce, ExpiresAt: time.Minute})
+	require.Empty(t, peer.TakeRenewals(peer.now, 10, 1, 0, 1))
+	require.Empty(t, peer.advanceClock(time.Second))
+	expected := Renewal{Member: 1, LogNonce: logNonce, Reservation: protocol.Reservation{RivalBallot: 7, LastRound: 10}, NeedsSignature: true}
+	require.Equal(t, []Renewal{expected}, peer.TakeRenewals(peer.now, 10, 1, 0, 1))
+	require.Zero(t, peer.changeCount)
+}
+
+func TestForgedRelayRequestKeepsPresentedNonce(t *testing.T) {
+	const logNonce = 1 << 40
+	for _, forgedNonce := range []uint64{1 << 50, logNonce + 1<<20 - 1} {
+		peer := newTestPeer()
+		entry := peer.getRegistration(1)
+		entry.ownerNonce, entry.hasBallots = logNonce, true
+		peer.AddRelay(1, Relay{ID: 2, LogNonce: logNonce, ExpiresAt: time.Minute})
+		peer.AddRelay(1, Relay{ID: 3, LogNonce: forgedNonce, ExpiresAt: time.Minute})
+		require.EqualValues(t, logNonce, peer.TakeRenewals(peer.now, 10, 1, 0, 1)[0].LogNonce)
+	}
+}
+
+func TestRepeatedRelayRequestRepeatsRenewalAtBoundedRate(t *testing.T) {
+	peer, renewalCount := newTestPeer(), 0
+	for range 100 {
+		peer.AddRelay(1, Relay{ID: 2, LogNonce: 1 << 40, ExpiresAt: time.Minute})
+		peer.advanceClock(relayRepeatInterval / 20)
+		renewalCount += len(peer.TakeRenewals(peer.now, 10, 1, 0, 1))
+	}
+	require.Equal(t, 5, renewalCount)
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
 )
 
 // Renewal is a reservation that a member sends without a request.
@@ -19,6 +20,9 @@ type Renewal struct {
 // maxRelayCount is the number of members through which one renewal is sent.
 const maxRelayCount = 2
 
+// relayRepeatInterval separates a relayed renewal from its repetition for a further request. It may have been lost while the round stands still.
+const relayRepeatInterval = 2 * time.Second
+
 // Relay is a member that passes renewals on to the log of another, which has LogNonce.
 type Relay struct {
 	ID        protocol.MemberID
@@ -26,12 +30,22 @@ type Relay struct {
 	ExpiresAt time.Duration
 }
 
-// AddRelay makes TakeRenewals include member without a link. It has no effect unless this process has read that member's ballots.
+// AddRelay makes TakeRenewals include member without a link. A batch first reads that member's ballots, if this process lacks them.
 func (r *Registrar) AddRelay(member protocol.MemberID, relay Relay) {
-	if entry := r.members[member]; entry != nil && entry.hasBallots {
-		others := slices.DeleteFunc(entry.relays, func(held Relay) bool { return held.ID == relay.ID })
-		entry.relays, r.hasDueRenewals = append(others[max(0, len(others)+1-maxRelayCount):], relay), true
+	entry := r.getRegistration(member)
+	others := slices.DeleteFunc(entry.relays, func(held Relay) bool { return held.ID == relay.ID })
+	entry.relays, r.hasDueRenewals = append(others[max(0, len(others)+1-maxRelayCount):], relay), true
+	if entry.isRelayRequested = true; !entry.hasBallots && len(entry.queue) == 0 {
+		r.AddClaim(Claim{Presentation: Presentation{Member: member, Kind: KindQuery}, isBallotRead: true})
 	}
+}
+
+// selectRelayedNonce prefers the nonce that the member has presented itself, because a faulty relay can forge any other.
+func (entry *registration) selectRelayedNonce() uint64 {
+	if slices.ContainsFunc(entry.relays, func(relay Relay) bool { return signer.AreNoncesRelated(relay.LogNonce, entry.ownerNonce) }) && entry.ownerNonce != 0 {
+		return entry.ownerNonce
+	}
+	return entry.relays[len(entry.relays)-1].LogNonce
 }
 
 // ListRelays returns the members through which a signed renewal for member goes, besides its link.
@@ -75,14 +89,14 @@ func (r *Registrar) TakeRenewals(now time.Duration, lastRound, interval uint64, 
 		isDue := func(renewedRound uint64) bool {
 			return entry.hasBallots && (lastRound+phase)/interval != (renewedRound+phase)/interval
 		}
-		isRelayed := false
+		isRelayed, isRepeatDue := false, entry.hasBallots && entry.isRelayRequested && now >= entry.relayedAt+relayRepeatInterval
 		switch claim := entry.renewalClaim; {
 		case claim != nil:
 			renewal.LogNonce, renewal.NeedsSignature = claim.LogNonce, claim.HasRemoteSigner
 		case entry.ownerID != 0 && isDue(entry.renewedRound):
 			renewal.LogNonce, renewal.NeedsSignature = entry.ownerNonce, entry.hasRemoteSigner
-		case len(entry.relays) > 0 && isDue(entry.relayedRound) && len(r.ListRelays(now, entry.member)) > 0:
-			renewal.LogNonce, renewal.NeedsSignature, isRelayed = entry.relays[len(entry.relays)-1].LogNonce, true, true
+		case len(entry.relays) > 0 && (isDue(entry.relayedRound) || isRepeatDue) && len(r.ListRelays(now, entry.member)) > 0:
+			renewal.LogNonce, renewal.NeedsSignature, isRelayed = entry.selectRelayedNonce(), true, true
 		default:
 			continue
 		}
@@ -92,7 +106,7 @@ func (r *Registrar) TakeRenewals(now time.Duration, lastRound, interval uint64, 
 		}
 		switch entry.renewalClaim = nil; {
 		case isRelayed:
-			entry.relayedRound = lastRound
+			entry.relayedRound, entry.relayedAt, entry.isRelayRequested = lastRound, now, false
 		case renewal.LogNonce == entry.ownerNonce:
 			entry.renewedRound = lastRound
 		}

@@ -57,6 +57,7 @@ func (r *Recovery) requestRelays() {
 func (r *Recovery) HandleRelayRequest(sender *local.Peer, request *wire.ReservationRelay) {
 	m, own := r.member, &r.relaying
 	switch {
+	case request.Requester == m.Self.ID || m.Verifier.MemberSet.FindMember(request.Requester) == nil && request.Requester != sender.ID:
 	case request.Requester != sender.ID:
 		r.registrar.AddRelay(request.Requester, restart.Relay{ID: sender.ID, LogNonce: request.LogNonce, ExpiresAt: m.Now.Monotonic + relayLifetime})
 	case own.forwarding.GetBacklog(m.Now.Monotonic) < time.Second:
@@ -67,6 +68,11 @@ func (r *Recovery) HandleRelayRequest(sender *local.Peer, request *wire.Reservat
 		}
 		m.SendStream(&wire.ReservationRelay{Requester: sender.ID, LogNonce: request.LogNonce}, m.SamplePeers(maxRelayTargetCount, isTarget)...)
 	}
+}
+
+// isPastOrCurrentNonce excludes a higher related nonce, which a relay has forged. To its signer, this log's own ballot can be a rival's.
+func (r *Recovery) isPastOrCurrentNonce(logNonce uint64) bool {
+	return logNonce <= r.log.GetLogNonce() && signer.AreNoncesRelated(logNonce, r.log.GetLogNonce())
 }
 
 // HandleRelayedRenewal passes on a renewal of sender for another member, or counts one for this member that sender has passed on.
@@ -81,7 +87,7 @@ func (r *Recovery) HandleRelayedRenewal(sender *local.Peer, report *protocol.Rou
 		if report.Member == sender.ID {
 			m.SendStream(report, m.Members[requesterIndex])
 		}
-	case own.requestedAt == 0 || m.Now.Monotonic > own.requestedAt+relayLifetime || !signer.AreNoncesRelated(report.LogNonce, r.log.GetLogNonce()):
+	case own.requestedAt == 0 || m.Now.Monotonic > own.requestedAt+relayLifetime || !r.isPastOrCurrentNonce(report.LogNonce):
 	case m.Verifier.VerifyIdentitySignature(index, report.BuildMessage(m.Verifier.NetworkID), report.Signature):
 		if r.fence.AddReservation(report.Member, report.Reservation); report.Reservation.LastRound >= m.Round {
 			own.receivedAt = m.Now.Monotonic

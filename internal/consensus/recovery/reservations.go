@@ -129,7 +129,7 @@ func (r *Recovery) HandleLateRenewal(sender *local.Peer, message *wire.Message) 
 // relayRenewal passes a signed renewal to the remote signer. A peer can cause two signature checks in each renewal interval, and two in a second.
 func (r *Recovery) relayRenewal(sender *local.Peer, report *protocol.RoundReport) {
 	m, record := r.member, r.peers.GetState(sender)
-	if !r.hasLease || report.MemberSetHash != m.Verifier.MemberSetHash || !signer.AreNoncesRelated(report.LogNonce, r.log.GetLogNonce()) {
+	if !r.hasLease || report.MemberSetHash != m.Verifier.MemberSetHash || !r.isPastOrCurrentNonce(report.LogNonce) {
 		return
 	}
 	if interval := restart.ComputeRenewalInterval(len(m.Members)); record.nextRenewalRound <= m.Round+interval {
