@@ -58,3 +58,11 @@ After a power loss of all, those rounds end by abstentions, one after the other.
 If the others fall to a bare quorum during that wait, batches stop until one more returns.
 
 **What remains.** Both machines can abstain in any round, so the member counts among the [old disks](../docs/how-it-works.md#old-disks). So does a peer that has lost `votes.ballots`.
+
+## Relayed renewals
+
+A tester forked a batch through the relays. A liar replayed an old renewal, whose low rival ballot was then paired with a later round. A round now keeps its own rival ballot
+(`guard.ReplayedRenewalReservesNoLaterRound`). Neither the model nor the simulator had found it.
+
+Relay requests are unsigned. A member therefore prefers the nonce that the requester has presented itself, and the requester ignores a nonce above its own.
+A member reads the ballots on the first request after its start, and repeats a renewal on request after 2 s. Liars can still displace honest relays (`restart.KnownIssueLiarsDisplaceHonestRelay`).

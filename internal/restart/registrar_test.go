@@ -336,3 +336,17 @@ func TestRepeatedRelayRequestRepeatsRenewalAtBoundedRate(t *testing.T) {
 	}
 	require.Equal(t, 5, renewalCount)
 }
+
+// Member 2 is an honest relay. Requests are unsigned, so the peer cannot tell them from those of the liars 3 and 4.
+func TestKnownIssueLiarsDisplaceHonestRelay(t *testing.T) {
+	const logNonce, forgedNonce = 1 << 40, 1 << 50
+	peer := newTestPeer()
+	peer.AddRelay(1, Relay{ID: 2, LogNonce: logNonce, ExpiresAt: time.Minute})
+	peer.AddRelay(1, Relay{ID: 3, LogNonce: forgedNonce, ExpiresAt: time.Minute})
+	peer.advanceClock(time.Second)
+	require.EqualValues(t, forgedNonce, peer.TakeRenewals(peer.now, 10, 1, 0, 1)[0].LogNonce, "the peer has had no link to member 1")
+	peer.AddRelay(1, Relay{ID: 4, LogNonce: logNonce, ExpiresAt: time.Minute})
+	for _, relay := range peer.ListRelays(peer.now, 1) {
+		require.NotEqualValues(t, 2, relay.ID)
+	}
+}
