@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -14,6 +15,17 @@ import (
 // TestHandoverSeeds takes the flags of TestSeeds, and runs half as many seeds.
 func TestHandoverSeeds(t *testing.T) {
 	runSeeds(t, *firstSeed, (*seedCount+1)/2, selection{memberCount: *memberCount, behaviours: *behaviours, faults: *faults, hasMemberChanges: true})
+}
+
+func TestKnownIssueLostNamedSetStopsBatches(t *testing.T) {
+	t.Parallel()
+	s := New(selection{memberCount: 4, hasMemberChanges: true}.generateScenario(200466))
+	_, err := s.Run()
+	knownissue.RequireReproduced(t, err != nil)
+	require.Equal(t, PropertyProgress, s.violation.Property, err)
+	for _, m := range s.members {
+		require.True(t, m.processes[0].status.IsAwaitingSet, s.describeMembers())
+	}
 }
 
 func startChangingCluster(t *testing.T, seed uint64, liarCount int, behaviours ...string) *Simulation {
