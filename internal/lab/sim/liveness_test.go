@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/wire"
@@ -75,9 +76,9 @@ func TestMembersAreCurrentSoonAfterLongPartition(t *testing.T) {
 	}
 }
 
-func TestMemberWithEmptyDiskVotesWithinFiveSeconds(t *testing.T) {
-	t.Parallel()
-	s := startCluster(t, newLyingScenario(1, getClusterSize()))
+// startMemberWithEmptyDisk replaces the disk of an honest member of a running cluster.
+func startMemberWithEmptyDisk(t *testing.T, memberCount int) (*Simulation, *member) {
+	s := startCluster(t, newLyingScenario(1, memberCount))
 	setBehaviours(t, s, "overstated_progress", "ignored_recovery_requests")
 	s.runFor(20 * time.Second)
 	target := s.listMembers((*member).isHonest)[0]
@@ -85,6 +86,20 @@ func TestMemberWithEmptyDiskVotesWithinFiveSeconds(t *testing.T) {
 	target.disk = newEmptyDisk()
 	s.oracle.recordLogLoss(target, false)
 	target.ensureProcess()
+	return s, target
+}
+
+func TestKnownIssueEmptyDiskWaitsOverFiveSecondsInLargeSet(t *testing.T) {
+	t.Parallel()
+	s, target := startMemberWithEmptyDisk(t, 90)
+	isVoting := func() bool { return target.isVotingAt(s.oracle.getCommittedCount()) }
+	knownissue.RequireReproduced(t, !s.runUntil(5*time.Second, isVoting))
+	require.True(t, s.runUntil(5*time.Second, isVoting), s.describeMembers())
+}
+
+func TestMemberWithEmptyDiskVotesWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
+	s, target := startMemberWithEmptyDisk(t, getClusterSize())
 	startTime := s.now
 	// With 300 members, the rounds that its previous disk had reserved outlast the five seconds.
 	timeout := 5*time.Second + selectScale(0, time.Duration(restart.CountReservedRounds(getClusterSize()))*s.getPeriod())
