@@ -9,6 +9,8 @@ Found by a model testing [the comparison of handovers](bug-first-handover-wins.m
 **Fix.** The holder publishes its digest, and whether that is disputed, on a page at the signer. A standby reports `history_disputed` while the latest such page is disputed, or has another digest than its own. That also covers a standby that was misled alone.
 It applies a page only after it has read all of them, because those of ended sessions come first. It discards the page when it opens links itself.
 
+A further model restarted the standby four times, and it served the forgery again. Each of its sessions had published an empty page, and the signer keeps four copies. Only a former holder publishes an empty page now, once.
+
 **Tests.** `remote.StandbyWithForgedHandoverServesNoCertificate`, `members.StandbyFollowsLatestDigestOfHolder`. On real processes, a standby that had imported the forgery alone still served it after 40 s in 3 of 4 runs before the fix, and in 0 of 3 after it.
 
 **Cost.** A standby with the authentic history serves nothing while its holder has a forged one, because it cannot tell which of the two is right.

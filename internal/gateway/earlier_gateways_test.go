@@ -506,6 +506,32 @@ func TestRecordsOfRetiredKeyStopNoGateway(t *testing.T) {
 	})
 }
 
+func TestKnownIssueIsolatedStartAfterCanceledFailoverAwaitsSpare(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		setConnected := first.interceptDials()
+		c.startAndWait(c.firms...)
+		require.Empty(c, first.postNewEntries(120, entry.MaxDataSize))
+		first.stopGateway()
+		second.startGateway()
+		time.Sleep(8 * period)
+		second.stopGateway()
+		setConnected(false)
+		first.startGateway()
+		time.Sleep(16 * period)
+		first.stopGateway()
+		setConnected(true)
+		first.startGateway()
+		time.Sleep(2 * core.MaxLagBatchCount * period)
+		knownissue.RequireReproduced(t, strings.Contains(first.getStatus().Reason, second.config.PeerAddress))
+		first.stopGateway()
+		first.config.AbandonsEarlierGateways = true
+		c.startAndWait(first)
+		c.checkStreams()
+	})
+}
+
 func TestKnownIssueReplayedRecordHoldsEntriesOfNewDirectory(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first, liar, keys := c.firms[3], c.firms[0].exposeServices(), c.chain.sets[0]

@@ -31,5 +31,9 @@ func (state *sharedState) exchangeDigest() {
 	}
 	received := cmp.Or(state.holderDigest.Load(), new(digestPage))
 	state.config.Members.SetHolderDigest(received.digest, received.isDisputed)
-	state.publishPage(pageKey{remote.TopicMember, digestPageNumber}, published)
+	// An empty page only withdraws this node's digest. The signer keeps few copies of a page, so those of a standby's sessions would displace the holder's.
+	if published.digest != nil || state.hasPublishedDigest {
+		state.publishPage(pageKey{remote.TopicMember, digestPageNumber}, published)
+	}
+	state.hasPublishedDigest = published.digest != nil
 }

@@ -50,6 +50,8 @@ type sharedState struct {
 	holderHealth atomic.Pointer[sharedHealth]
 	// holderDigest is the latest page with a digest that was read, or nil while this node has the links.
 	holderDigest atomic.Pointer[digestPage]
+	// hasPublishedDigest belongs to the exchange of remote.TopicMember.
+	hasPublishedDigest bool
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex

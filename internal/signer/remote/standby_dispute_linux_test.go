@@ -63,6 +63,12 @@ func TestStandbyWithForgedHandoverServesNoCertificate(t *testing.T) {
 				f.waitUntilVoting(3)
 			}
 
+			// The signer keeps a page of only four sessions, and those of the standby must not displace the holder's.
+			for range 5 {
+				f.StartMember(standby)
+				f.waitForReason(standby, "history_disputed")
+				f.StopMember(standby)
+			}
 			f.StartMember(standby)
 			f.waitForReason(standby, "history_disputed")
 			_, err := f.Members[standby].Client.GetBatch(t.Context(), forged.Certificate.Header.Batch)
