@@ -10,12 +10,20 @@ On real nodes, the proof after 2,000 forgeries took 15.3 s instead of 25.6 s, in
 
 Discarding the rest of a message after its first forgery would meet the deadline only by definition, and turn a late proof into none.
 
+A batch check does not help: it finds a few invalid signatures among valid ones, but a sum with one forgery says nothing about the others.
+Nor does announcing them unchecked, because the liar can make each conflict with something. Shorter messages and an earlier expulsion would help only against a few liars:
+20 forgeries by each of 99 take 13 s. A whole core would still need 400 s for their chains, and starve the voting on a shared host.
+
 `evidence.ChecksOfAnOffenderUseTheTimeThatOtherJobsLeave`, `evidence.KnownIssueForgeriesDelayProofOfTheirSender`.
 
 ## A commit beside an abstention
 
 A build that stored single abstentions, and took that pair as evidence, was run in the simulator. A member was restored to before its commit vote, which the coordinator held, and then abstained.
 The coordinator had a proof against that honest member. A liar can send the same messages, so no rule tells them apart, and [a restored member must abstain](abstentions.md) for a cluster to resume after a power loss.
+
+Reserved rounds do not change that. They keep a restored member from *voting* in the rounds that its earlier log had reserved, and abstentions are what ends those rounds if the quorum needs it.
+The simulator's honest member still signs the pair with them. A liar can run that member's program, fencing requests included, so a ballot or a flag in the abstention would not tell them apart either.
+Members of a5c6ce3f may also have signed such pairs already.
 
 `evidence.KnownIssueCommitAndAbstentionGoUnproved`, `sim.RestoredMemberAbstainsAfterUnwitnessedCommitVote`.
 

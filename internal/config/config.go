@@ -42,7 +42,7 @@ const (
 )
 
 // The default and the minimum of the key evidence_max_bytes.
-const DefaultEvidenceMaxBytes, MinEvidenceMaxBytes = 4 << 30, 1 << 20
+const DefaultEvidenceMaxBytes, MinEvidenceMaxBytes = 8 << 30, 1 << 20
 
 // Config is a node's validated configuration. Its paths are absolute.
 type Config struct {

@@ -27,7 +27,7 @@ func TestParseConfigAppliesDefaultsRelativeToFile(t *testing.T) {
 		AdvertisedAddress: "node.example:7000",
 		APIListenAddress:  "127.0.0.1:7001",
 		LogLevel:          slog.LevelWarn,
-		EvidenceMaxBytes:  4 << 30,
+		EvidenceMaxBytes:  8 << 30,
 	}
 	content := minimalConfig + "data_dir = '/var/lib/laketon/'\nkey_file = '../keys/online.json'\nlog_level = 'WARN'\n"
 	utf16Content := "\xff\xfe" + strings.Join(strings.Split(content, ""), "\x00") + "\x00"

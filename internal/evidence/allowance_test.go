@@ -14,7 +14,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// defaultSenderQuota is that of 300 members with the default evidence_max_bytes.
+// defaultSenderQuota is the part of a quota that no other sender displaces, at 300 members with the default evidence_max_bytes.
 const defaultSenderQuota = 19_400
 
 // newFullCluster returns 4 members. Each sender has defaultSenderQuota at the first node, and the others have used all of theirs.
@@ -178,25 +178,25 @@ func TestKnownIssueForgeriesDelayProofOfTheirSender(t *testing.T) {
 	require.True(t, c.nodes[0].accused[0], "the proof is late, not lost")
 }
 
-func TestSumsOverADayOldMakeRoomForAnyYoungerHalf(t *testing.T) {
-	c := newModelCluster(t, 4, 3)
-	node := c.nodes[0]
-	senderQuota := c.limitTable(node)
-	for round := range uint64(senderQuota) {
-		for sender := 1; sender < 4; sender++ {
-			deliverMessage(sender, &wire.GroupSum{SignedStatement: *c.signVotes(c.buildStatement(protocol.TypeSkip, 100+round, 0), 1, 2)}, node)
+// Member 1 relays the vote of member 2 in a sum. A day later member 0 fills the table.
+func TestOtherSendersDisplaceNoOldSumWithinHalfOfAQuota(t *testing.T) {
+	for excessCount, expected := range []bool{true, false} {
+		c := newModelCluster(t, 4, 3)
+		node := c.nodes[0]
+		senderQuota := c.limitTable(node)
+		for round := range uint64(senderQuota/2 + excessCount) {
+			deliverMessage(1, &wire.GroupSum{SignedStatement: *c.signVotes(c.buildStatement(protocol.TypeSkip, 100+round, 0), 1, 2)}, node)
 		}
+		c.clockOffset = protocol.RetentionTime
+		c.sendDistantVotes(5*senderQuota, node)
+		node.RequireConsistentTable(t)
+		c.sendStatement(2, c.buildStatement(protocol.TypeCommit, 100, 0), node)
+		c.runFor(proofTimeout)
+		require.Equal(t, expected, node.accused[2], "excessCount=%d", excessCount)
 	}
-	c.clockOffset = protocol.RetentionTime
-	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
-	c.sendDistantVotes(4*senderQuota-2, node)
-	require.Zero(t, node.GetStatistics().EarlyEvictionCount)
-	node.RequireConsistentTable(t)
-	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
-	c.requireProofs([]int{0})
 }
 
-// The other senders' entries are no sums, and fill the table.
+// The other senders' entries fill the table.
 func TestEntriesOverADayOldMakeRoomDownToHalfOfTheirQuota(t *testing.T) {
 	for excessCount, expected := range []bool{true, false} {
 		c := newModelCluster(t, 4, 3)

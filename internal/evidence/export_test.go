@@ -40,9 +40,6 @@ func (m *Machine) RequireConsistentTable(t testing.TB) {
 			ownerID, stored = r.getOwnerID(), r.buildEntry()
 			require.Equal(t, codec.Encode(stored), value)
 		}
-		if sumKey := stored.buildSumKey(key); sumKey != nil {
-			expected[string(sumKey)] = string(key)
-		}
 		counts[ownerID]++
 		totalCount++
 		expected[string(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence))] = string(key)

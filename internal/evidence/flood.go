@@ -14,7 +14,7 @@ import (
 const (
 	// minFloodAllowance exceeds one whole [wire.Chain]. A larger quota raises the allowance to 1/floodAllowanceDivisor of it.
 	minFloodAllowance     = wire.MaxChainCertificateCount + 256
-	floodAllowanceDivisor = 5
+	floodAllowanceDivisor = 10
 	// formerMemberFactor enlarges the allowance of a leaver, which uploads other members' statements.
 	formerMemberFactor = 4
 	// aheadTimeout is how long a statement ahead of the node counts in [floodMeter.noteAhead]. A node that is no collector hears from few members in a slot.

@@ -48,9 +48,6 @@ func (entry *storedEntry) deriveIndexes(trust *protocol.TrustStore, entryKey []b
 	} else if r := entry.buildRecord(trust.GetVerifier(parseSubject(entryKey).setNumber)); r != nil {
 		ownerID, entry = r.getOwnerID(), r.buildEntry()
 	}
-	if sumKey := entry.buildSumKey(entryKey); sumKey != nil {
-		indexed = append(indexed, [2][]byte{sumKey, entryKey})
-	}
 	sequence := parseLastNumber(entryKey)
 	if stateValue := entry.buildStateValue(entryKey); stateValue != nil {
 		indexed = append(indexed, [2][]byte{entry.buildStateKey(sequence), stateValue})

@@ -73,15 +73,10 @@ func (policy *retention) enforceQuota() {
 	}
 }
 
-// findOldEntry returns an entry whose time of arrival satisfies isOld, or a nil key: the oldest sum, or else
-// the oldest entry of the sender that holds the most, if that is over minEntryCount.
+// findOldEntry returns an entry whose time of arrival satisfies isOld, or a nil key: the oldest
+// entry of the sender that holds the most, if that is over minEntryCount.
 func (policy *retention) findOldEntry(isOld func(unixMillis int64) bool, minEntryCount int) (ownerID protocol.MemberID, key []byte) {
 	store := policy.store
-	if key := store.findOldestSumKey(); key != nil {
-		if sum := store.readEntry(key); sum.received != nil && isOld(sum.receivedAtUnixMillis) {
-			return sum.received.From, key
-		}
-	}
 	candidates := slices.DeleteFunc(slices.Clone(store.ownerList), func(o *owner) bool {
 		return o.id == nodeOwner || o.entryCount <= minEntryCount || !isOld(o.oldestAtUnixMillis)
 	})

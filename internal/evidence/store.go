@@ -78,9 +78,7 @@ type store struct {
 	loadedCount int
 
 	nextSequence uint64
-	// oldestSumSequence is like [owner.oldestSequence] for sumIndex.
-	oldestSumSequence uint64
-	owners            map[protocol.MemberID]*owner
+	owners       map[protocol.MemberID]*owner
 	// ownerList makes iteration over owners deterministic.
 	ownerList  []*owner
 	entryCount int
@@ -269,9 +267,6 @@ func (s *store) removeEntry(ownerID protocol.MemberID, entryKey []byte) {
 	if entryKey[0] == unknownSetIndex && written.received != nil {
 		s.table.DeleteValue(written.received.buildDigestKey())
 	}
-	if sumKey := written.buildSumKey(entryKey); sumKey != nil {
-		s.table.DeleteValue(sumKey)
-	}
 	s.table.DeleteValue(entryKey)
 	s.table.DeleteValue(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence))
 }
@@ -291,9 +286,6 @@ func (s *store) writeEntry(ownerID protocol.MemberID, entryKey []byte, entry *st
 		s.deleteStateKey(entryKey)
 	} else {
 		s.table.PutValue(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence), entryKey)
-		if sumKey := entry.buildSumKey(entryKey); sumKey != nil {
-			s.table.PutValue(sumKey, entryKey)
-		}
 	}
 	if stateValue := entry.buildStateValue(entryKey); stateValue != nil {
 		s.table.PutValue(entry.buildStateKey(sequence), stateValue)
@@ -345,20 +337,11 @@ func (s *store) flushChanges() {
 
 // findOldestKey returns the key of the entry that ownerID delivered first, or nil.
 func (s *store) findOldestKey(ownerID protocol.MemberID) []byte {
-	return s.findFirstValue(buildOwnerKey(orderIndex, ownerID), &s.getOwner(ownerID).oldestSequence)
-}
-
-// findOldestSumKey returns the key of the first entry in sumIndex, or nil.
-func (s *store) findOldestSumKey() []byte {
-	return s.findFirstValue([]byte{sumIndex}, &s.oldestSumSequence)
-}
-
-// findFirstValue searches the sequences after prefix from firstSequence on, and advances that to its result.
-func (s *store) findFirstValue(prefix []byte, firstSequence *uint64) []byte {
+	prefix, o := buildOwnerKey(orderIndex, ownerID), s.getOwner(ownerID)
 	s.flushChanges()
 	s.scheduler.cost += scanCost
-	for key, value := range s.table.ScanRange(appendNumber(prefix, *firstSequence), appendNumber(prefix, math.MaxUint64), false) {
-		*firstSequence = parseLastNumber(key)
+	for key, value := range s.table.ScanRange(appendNumber(prefix, o.oldestSequence), appendNumber(prefix, math.MaxUint64), false) {
+		o.oldestSequence = parseLastNumber(key)
 		return value
 	}
 	return nil

@@ -34,8 +34,6 @@ const (
 	unknownSetIndex = 'u'
 	// orderIndex holds the keys of both by owner and sequence.
 	orderIndex = 'o'
-	// sumIndex holds the keys of the relayed sums below their threshold by sequence.
-	sumIndex = 'g'
 	// digestIndex holds the keys of unknownSetIndex by the SHA-256 of their [Received].
 	digestIndex = 'd'
 	// activeIndex holds the keys of the pending and announced entries, which a new process loads.
@@ -181,12 +179,4 @@ func (entry *storedEntry) buildStateValue(entryKey []byte) []byte {
 	default:
 		return nil
 	}
-}
-
-// buildSumKey returns the key in sumIndex of the entry at entryKey, or nil.
-func (entry *storedEntry) buildSumKey(entryKey []byte) []byte {
-	if entryKey[0] != entryIndex || entry.received == nil || !entry.received.isPartialSum() {
-		return nil
-	}
-	return appendNumber([]byte{sumIndex}, parseLastNumber(entryKey))
 }

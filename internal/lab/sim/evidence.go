@@ -20,7 +20,7 @@ import (
 const evidencePieceDuration = 2 * time.Millisecond
 
 // evidenceTableSize is the default of evidence_max_bytes.
-const evidenceTableSize = 4 << 30
+const evidenceTableSize = 8 << 30
 
 type roundKey struct {
 	setNumber uint32

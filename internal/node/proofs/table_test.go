@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/feed"
@@ -304,6 +305,14 @@ func TestFullQuotasFitInTheSmallestTable(t *testing.T) {
 	t.Logf("usage=%+v bytesPerEntry=%d", usage, usage.UsedSize/int64(service.machine.GetStatistics().RecordCount))
 	require.Equal(t, 4*senderQuota, service.machine.GetStatistics().RecordCount)
 	require.LessOrEqual(t, usage.UsedSize, usage.LimitSize)
+}
+
+// Other senders displace nothing within half of a quota.
+func TestDefaultTableGuaranteesEachOf300Senders19400Entries(t *testing.T) {
+	serviceConfig := buildConfig(t, testnet.New(4, 1, protocol.GetDefaultParameters()).Trust)
+	serviceConfig.MaxTableSize = config.DefaultEvidenceMaxBytes
+	senderQuota, _ := evidence.ComputeQuotas(newService(t, serviceConfig).table.GetUsage().LimitSize, 300)
+	require.GreaterOrEqual(t, senderQuota/2, 19_400)
 }
 
 func TestOnlyAcceptedStatementsAreSyncedWithoutDelay(t *testing.T) {
