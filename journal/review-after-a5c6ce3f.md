@@ -63,3 +63,53 @@ The same model read each later change that removed a line of a test, an oracle o
 
 Four real gateways, three of them started ahead, followed the change from version 1 to version 2 with gateways, and served one stream and a valid proof.
 No run exists of a remote signer's full disk beside other faults, or of the switch under a real systemd.
+
+## Second reading of dae68c4d to e28eb862
+
+Another model, which had written none of these changes, compared them with a5c6ce3f.
+
+| Change | Verdict |
+| --- | --- |
+| `race` | As strict, and two packages now run on a disk. Its list had dropped `signer/remote/remotetest`, which has no test; it uses a pattern again. |
+| `operations` | As strict: the metrics port follows the manual, and a failed extraction is a new case. |
+| `lab/check` | Stricter. Every ticket that a5c6ce3f judged is still judged, and the other edits only count what was left out. |
+| The oracle's allowance, in three files | At most that of a5c6ce3f for every input. |
+| The oracle for a duplicated member | Stricter: a5c6ce3f checked no conflict of such a member. |
+| The two excuses of `lowest_ticket` | Both stay. A leader chooses its storers, so a current gateway can lack a recent signature if only liars sealed, or if the first seal after void batches outran it. Its member then stands out, as documented. |
+| The overload case without a floor | Two of six seeds have no batch, and the others 0.11 to 0.60. The best of eight seeds must now reach 0.1. |
+| `HonestMembersResumeWhileLiarsAreSilent` | **Weaker in four cases, not two.** With 30 members, one rebooted member may take 2.5 s longer too, alone or in turn. `ReservedRoundsDelayRebootedMembers` keeps the limits for one, two and all as expected failures. |
+| `IsolatedStartAfterCanceledFailoverAwaitsSpare` | **Its stated trigger was not needed.** A connected start that is stopped before it is ready has the same effect. |
+| `LiarsDisplaceHonestRelay` | It fails without the second liar, but showed only the displaced entry, not the stall. |
+| `EmptyDiskWaitsOverFiveSecondsInLargeSet`, `LostNamedSetStopsBatches` | They fail for the stated reason. The first does not reproduce with 30 members, and in the second every node awaits the set. |
+| `StandbyWithForgedHandoverServesNoCertificate` | It fails without the fix of e28eb862. |
+
+### The 17 tests of a5c6ce3f that are gone
+
+| Test | Successor | Verdict |
+| --- | --- | --- |
+| `AppendFailsOnceSegmentIsDeleted` | `RunningLogReportsAndReplacesLostSegment` | Stricter: the loss is reported, and no record is lost. |
+| `OpenDiscardsTornTailButReportsEarlierDamage` | `DamageCostsOnlyItsRecordAndIsReported`, `SegmentWithoutOffsetsTellsTornTailFromDamage` | Stricter: every offset, and damage of the last record is reported too. |
+| `BacklogIsReadFromTheTableAtOnePageInSixSeconds` | `BacklogIsReadFromTheTableWithoutPauses` | The same backlog, without the 24 s. |
+| `VoteInSumIsProvedOnlyByItselfOrInCertificate` | `VoteInAnyMessageIsProved` | It required the bug, and is inverted. |
+| `ConvictionOutlivesUncopiedProof` | `ConvictionWaitsForTheCopyOfItsProof`, `NodeWithLocalKeysRestoresProofFromItsCopy` | Inverted, and its control. |
+| `CycleOfPagesIsDamage` | `DamagedStructureLosesNoRecord` | The same damage is reported, and loses nothing. |
+| `DamagedFileYieldsNoWrongRecordAndIsReplaced` | `DamagedFileYieldsNoWrongRecordAndLosesOnlyTheDamagedOnes` | Stricter. |
+| `ForgedHandoverHidesJoinerFromLeaver` | `ForgedHandoverHidesNoJoinerFromLeaver` | Inverted. |
+| `LeaverReadsClaimsAfterProofDeadline`, `OnlyLeaversOfTheLastDayLengthenClaimsInterval` | `ManyLeaversEachReadClaimsEveryThreeSeconds`, `NodeAnswersTheClaimsQueriesOfAllLeaversAndStandbys` | Inverted. Neither leavers nor refusals lengthen the interval. |
+| `MemberThatStandsOutLeadsOnlyBatchesWhoseAnnouncementsItMissed` | `MemberThatStandsOutLeadsNoBatchWhoseAnnouncementsItMissed` | Stricter. |
+| `OnlyNewJoinerStartsWithJoinedRecords` | `ModelConfirmsOnlyCompleteLogAcrossMemberChanges` | No joiner writes that record now. The model covers one that an earlier release stored. |
+| `ProcessWithNextKeysIsNotRefused` | `OnlyProcessWithoutKeysInOfficeIsNotRefused` | Stricter: the old rule let a second process vote. |
+| `ClockStepsDuringVoteWidenTimeBoundByTheirSum` | `ClocksThatEnterTimeBoundInTurnDoNotWidenIt` | The same steps, now within the bound. `ClocksAreWrongBetweenReadings` has the rest. |
+| `RestoredNodeKeepsForgedHistory` | `NodeWithForgedHandoverToAuthenticSetServesNoCertificate` | Inverted, on real nodes. `IsolatedNodeTrustsForgedHandover` has the rest. |
+| `RotateAcceptsForeignFileOfEarlierRelease` | `RotateRefusesForeignFileOfEarlierRelease` | Inverted. |
+| `TwinHandoverInGapMisleadsObserver` | `TwinHandoverInGapNeedsHistoryProof` | Inverted. |
+
+### Tests that nobody had seen fail
+
+Each part of these fixes was taken out in turn.
+
+| Result | Parts |
+| --- | --- |
+| Its test failed | the [seven small faults](bug-small-faults-of-nodes-and-tools.md), the size of a page of handovers, the three checks of a channel's or a token's certificate, the observer's wait for every source, the streams' memory limit, and the rule for a shared FAT mount |
+| No test failed; one does now | the size of a list of proofs, `support-bundle` with a signer's file, the warning of `check` for a possible authority, and the stream route's use of the memory limit |
+| No test fails | three calls of tested functions: the FAT rule on a real mount, the key file's read error on its way to the log, and the retry on a full disk while a node waits for handovers |

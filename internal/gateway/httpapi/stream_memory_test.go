@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/store"
 	"laketon.example/laketon/internal/gateway/stream"
 )
 
@@ -32,4 +34,17 @@ func TestStreamsShareBatchesWithinMemoryLimit(t *testing.T) {
 	}
 	_, err = acquireBatch(999, false)
 	require.NoError(t, err)
+}
+
+func TestReplayBeyondMemoryLimitIsRefused(t *testing.T) {
+	batches, err := store.OpenBatches(store.Options{Directory: t.TempDir(), RetainedBatchCount: 100})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, batches.Close()) }()
+	require.NoError(t, batches.ResetState(stream.State{}))
+	for number := range uint64(latestBatchCount + 1) {
+		outcome := &stream.Outcome{State: stream.State{Batch: number + 1}, Link: entry.Link{EntryCount: 1}, Descriptor: &entry.Descriptor{ContentSize: 1}}
+		require.NoError(t, batches.AppendBatch(outcome, nil, nil))
+	}
+	server := &Server{Services: &core.Services{Batches: batches}, streamMemory: streamMemory{size: maxStreamMemory}}
+	require.ErrorIs(t, server.streamBatch(new(lineWriter), 1, 0), errStreamMemory)
 }

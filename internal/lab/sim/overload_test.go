@@ -150,6 +150,19 @@ func (c overloadCase) getKnownMinGoodputShare() float64 {
 	return map[int]float64{90: 0.5, 70: 0.5, 50: 0.1, 30: 0}[c.capacityPercent]
 }
 
+// A third of the seeds of this case have no batch, so only the best one can have a floor.
+func TestLowestPacketCapWithSilentThirdLeavesBatchesForSomeSeed(t *testing.T) {
+	t.Parallel()
+	const seedCount, minShare = 8, 0.1
+	c := overloadCase{isPacketCap: true, hasSilentThird: true, capacityPercent: 30}
+	for seed := range uint64(seedCount) {
+		if c.measureOverload(t, seed+1, 40, 60).goodputShare >= minShare {
+			return
+		}
+	}
+	t.Fatalf("none of %d seeds has goodputShare>=%g", seedCount, minShare)
+}
+
 // Each case misses the limit with some seeds, and keeps the others.
 func TestKnownIssueOverloadWithSilentThirdCostsMoreThanItsShare(t *testing.T) {
 	t.Parallel()

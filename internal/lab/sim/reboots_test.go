@@ -7,17 +7,35 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/restart"
 )
+
+func rebootMember(m *member) {
+	m.killProcesses(true)
+	m.ensureProcess()
+}
+
+func startClusterWithSilentLiars(t *testing.T, memberCount int) *Simulation {
+	scenario := newLyingScenario(1, memberCount)
+	scenario.LyingCoordinatorCount = new(0)
+	s := startCluster(t, scenario)
+	setBehaviours(t, s, "silence")
+	s.runFor(2 * time.Second)
+	return s
+}
+
+// runUntilVoting reports whether all targets vote at batch within timeout.
+func runUntilVoting(s *Simulation, targets []*member, batch uint64, timeout time.Duration) bool {
+	return s.runUntil(timeout, func() bool {
+		return !slices.ContainsFunc(targets, func(m *member) bool { return !m.isVotingAt(batch) })
+	})
+}
 
 // The member count is a multiple of 3, so the honest members are one more than a quorum, and no operator acts.
 // Each timeout is the simulated time that skip votes alone take (journal/abstentions.md).
 // With 300 members, a stall after reboots also lasts until abstentions have ended the reserved rounds.
 func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
-	rebootMember := func(m *member) {
-		m.killProcesses(true)
-		m.ensureProcess()
-	}
 	pauseMember := func(m *member) {
 		p := m.processes[0]
 		p.pausedAt, p.pausedUntil = m.simulation.now, m.simulation.now+30*time.Second
@@ -37,11 +55,7 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			scenario := newLyingScenario(1, selectScale(30, 300))
-			scenario.LyingCoordinatorCount = new(0)
-			s := startCluster(t, scenario)
-			setBehaviours(t, s, "silence")
-			s.runFor(2 * time.Second)
+			s := startClusterWithSilentLiars(t, selectScale(30, 300))
 			var longest time.Duration
 			for targets := range slices.Chunk(s.listMembers((*member).isHonest)[:test.groupSize*test.groupCount], test.groupSize) {
 				for _, m := range targets {
@@ -52,16 +66,42 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 				timeout := test.timeout
 				if test.isQuorumLeft {
 					require.True(t, s.runUntil(timeout, func() bool { return s.oracle.getCommittedCount() >= batch }), "timeout=%s", timeout)
-					timeout += time.Duration(restart.CountReservedRounds(scenario.MemberCount))*s.getPeriod() - (s.now - startedAt)
+					timeout += time.Duration(restart.CountReservedRounds(len(s.members)))*s.getPeriod() - (s.now - startedAt)
 				}
-				isResumed := s.runUntil(timeout, func() bool {
-					return !slices.ContainsFunc(targets, func(m *member) bool { return !m.isVotingAt(batch) })
-				})
+				isResumed := runUntilVoting(s, targets, batch, timeout)
 				requireNoViolation(t, s)
 				require.True(t, isResumed, "timeout=%s", test.timeout)
 				longest = max(longest, s.now-startedAt)
 			}
 			t.Logf("%s: longest=%s", name, longest)
+		})
+	}
+}
+
+// Expected failure: the members miss the times that skip votes alone take. If all reboot, that needs 300 members.
+func TestKnownIssueReservedRoundsDelayRebootedMembers(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		memberCount, rebootCount int
+		timeout                  time.Duration
+	}{
+		"one reboots": {30, 1, 770 * time.Millisecond},
+		"two reboot":  {selectScale(90, 300), 2, 2570 * time.Millisecond},
+		"all reboot":  {300, 201, 2500 * time.Millisecond},
+	} {
+		if test.memberCount > selectScale(90, 300) {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startClusterWithSilentLiars(t, test.memberCount)
+			targets, batch, startedAt := s.listMembers((*member).isHonest)[:test.rebootCount], s.oracle.getCommittedCount()+1, s.now
+			for _, m := range targets {
+				rebootMember(m)
+			}
+			require.True(t, runUntilVoting(s, targets, batch, 5500*time.Millisecond), s.describeMembers())
+			requireNoViolation(t, s)
+			knownissue.RequireReproduced(t, s.now-startedAt > test.timeout)
 		})
 	}
 }

@@ -39,6 +39,15 @@ func startPaddingNode(t *testing.T, paddingSize int) *client.Client {
 	return nodeClient
 }
 
+func TestProofListOfSmallNetworkHasLimitOfHandoverPage(t *testing.T) {
+	for paddingSize, isValid := range map[int]bool{document.MaxHandoverPageSize - 100: true, document.MaxHandoverPageSize: false} {
+		nodeClient := startPaddingNode(t, paddingSize)
+		nodeClient.RequestTimeout = document.MaxWait
+		_, err := nodeClient.SurveyEvidence(t.Context())
+		require.Equal(t, isValid, err == nil, "paddingSize=%d: %v", paddingSize, err)
+	}
+}
+
 // runWithLargeDocuments runs test for each call that decodes a document of largeSize.
 func runWithLargeDocuments(t *testing.T, test func(t *testing.T, call func(context.Context) error)) {
 	nodeClient := startPaddingNode(t, largeSize)
