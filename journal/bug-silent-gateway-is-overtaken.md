@@ -27,7 +27,5 @@ Listed as a known issue without a fix. A model testing second gateways then show
 - **Test:** `gateway.NoEntryOvertakesThoseOfUnreachableGateway`, `gateway.SuccessorWaitsForStoppedDrainingGateway`, `gateway.SigningOutageAcrossRotationKeepsOrder`, `gateway.RandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder`.
   The test of a superseded gateway with a full disk required the overtaking. `gateway.SuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned` replaces it.
 - **Cost:** a failover to another address needs the flag, also if the crashed gateway had nothing pending. So does a kill within a batch of a drain's end, unless that gateway starts again. A start without peers takes 2 s longer.
-- **What remains:** a new gateway cannot wait for one that no peer remembers. Storing the records at peers was not attempted. Test: `KnownIssueEntryOvertakesThoseOfForgottenGateway`.
+- **What remains:** [a later fix](bug-peers-forget-earlier-gateway.md) covers gateways that peers forgot, replayed records and a start without peers.
   A removed firm's superseded gateway with an expired record cannot read the stream. Accepting that record would also revive each one that a leaked token has signed. Test: `KnownIssueSupersededGatewayOfRemovedFirmStaysUndecided`.
-  After a canceled failover, a start without peers takes a new rank, so the spare's report matches no later start. A model testing the repairs found that, and no fix was attempted. Test: `KnownIssueIsolatedStartAfterCanceledFailoverAwaitsSpare`.
-  A liar can replay a draining record that the honest peers have forgotten, and so make a new directory wait until the flag is passed. A report could instead cover all gateways before its own, which was not attempted. Test: `KnownIssueReplayedRecordHoldsEntriesOfNewDirectory`.

@@ -190,7 +190,7 @@ func TestFullDiskRefusesAtOnceAndLosesNothing(t *testing.T) {
 func TestRefuseDataDirectoryOfAnotherGateway(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		owner, other := c.firms[0], c.firms[1]
-		c.startAndWait(owner)
+		c.startAndWait(owner, c.firms[2], c.firms[3])
 		other.config.DataDirectory = owner.config.DataDirectory
 		other.startGateway()
 		require.ErrorIs(c, other.waitForExit(), statefile.ErrLocked)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"laketon.example/laketon/internal/gateway/chain"
@@ -24,7 +25,7 @@ const (
 		"and post again, in order, what the stream has not shown"
 )
 
-// earlierGateways holds the other gateways of the member whose entries precede this one's. It is stored, because peers hold records only in memory.
+// earlierGateways holds the other gateways of the member whose entries precede this one's. It is stored, because peers may be unreachable, and keep only the last few records.
 type earlierGateways struct {
 	// settledBatch bounds the start of the processes that have delivered all their entries, or that the firm has abandoned.
 	settledBatch uint64
@@ -120,8 +121,7 @@ func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.Ow
 		gateway.settleEarlierGateways(state, records, order.hasTimedOut && gateway.config.AbandonsEarlierGateways)
 		gateway.HoldsRuns.Store(order.settledBatch == 0 && (!order.hasRefreshed || len(order.predecessors) > 0))
 		if !state.isResuming && !gateway.IsSuperseded.Load() {
-			// Where too few peers answer, no batch is sealed, and entries must still be taken.
-			gateway.AwaitsPredecessor.Store(len(order.predecessors) > 0 || !order.hasRefreshed && !order.hasTimedOut)
+			gateway.AwaitsPredecessor.Store(len(order.predecessors) > 0 || gateway.awaitsPeers())
 		}
 		gateway.publishOrderRefusal(order, order.hasTimedOut && !state.isResuming)
 	}
@@ -133,22 +133,31 @@ func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.Ow
 	}
 }
 
-// addOtherGateways records the gateway that has displaced this one, or that this one has displaced.
+// awaitsPeers reports whether too few peers have answered to rule out an unknown earlier gateway, and the firm has not abandoned those.
+func (gateway *gateway) awaitsPeers() bool {
+	order := gateway.order
+	return !order.hasRefreshed && (!order.hasTimedOut || !gateway.config.AbandonsEarlierGateways)
+}
+
+// addOtherGateways records the gateway that has displaced this one, or those that this one has displaced.
 func (gateway *gateway) addOtherGateways(records peer.OwnRecords) {
 	order, ownAddress := gateway.order, gateway.config.PeerAddress
-	switch active, predecessor := records.Active, records.Predecessor; active.Address {
+	switch active := records.Active; active.Address {
 	case "":
 	case ownAddress:
-		if order.successor = nil; predecessor != nil {
-			order.predecessors = replaceRecord(order.predecessors, *predecessor)
+		order.successor = nil
+		for _, predecessor := range records.Predecessors {
+			order.predecessors = replaceRecord(order.predecessors, predecessor)
 		}
 	default:
 		order.successor = &active
 	}
 	// A later process has used that address, so this directory is an old copy, or has moved back.
 	order.abandoned = slices.DeleteFunc(order.abandoned, func(held peer.Record) bool {
-		later := records.Predecessor
-		return held.Address == ownAddress || later != nil && later.Address == held.Address && later.Batch > held.Batch
+		isLater := func(predecessor peer.Record) bool {
+			return predecessor.Address == held.Address && predecessor.Batch > held.Batch
+		}
+		return held.Address == ownAddress || slices.ContainsFunc(records.Predecessors, isLater)
 	})
 }
 
@@ -166,9 +175,10 @@ func (gateway *gateway) removePredecessors(records peer.OwnRecords) {
 			return true
 		}
 		isCovered := held.Batch <= order.settledBatch || held.Address == order.startRecord.Address && held.Batch <= order.startRecord.Batch
+		// settledBatch also covers this directory's processes before any that has started without peers.
 		awaitedOnlyThis := slices.ContainsFunc(slices.Concat(records.Secondaries, records.Expired), func(report peer.Record) bool {
 			return report.Address == held.Address && report.Batch > held.Batch && report.Role == peer.RoleAwaiting && !report.HasTLSKey() &&
-				(report.ProcessID == order.startRecord.ProcessID || report.GetStartBatch() == order.startRecord.GetStartBatch())
+				(report.ProcessID == order.startRecord.ProcessID || report.GetStartBatch() == order.startRecord.GetStartBatch() || report.GetStartBatch() <= order.settledBatch)
 		})
 		if !awaitedOnlyThis && (!isCovered || !order.hasTimedOut) {
 			return false
@@ -232,7 +242,15 @@ func (gateway *gateway) publishOrderRefusal(order *orderState, isOverdue bool) {
 		refusal = fmt.Errorf("the earlier gateway at peer_address=%s has pending entries that precede this one's, and has delivered none for %s; %s",
 			order.draining.Address, maxDuration, abandonAdvice)
 	} else if isOverdue && len(order.predecessors) > 0 {
-		refusal = fmt.Errorf("the previous gateway at peer_address=%s has not reported, and new entries could overtake its pending ones; %s", order.predecessors[0].Address, abandonAdvice)
+		var addresses []string
+		for _, predecessor := range order.predecessors {
+			addresses = append(addresses, predecessor.Address)
+		}
+		refusal = fmt.Errorf("the previous gateway at peer_address=%s has not reported, and new entries could overtake its pending ones; %s",
+			strings.Join(addresses, " and the one at peer_address="), abandonAdvice)
+	} else if isOverdue && gateway.awaitsPeers() && !gateway.IsSuperseded.Load() {
+		refusal = fmt.Errorf("fewer than %d other members' gateways have answered since the start, with peer_count=%d, so new entries could overtake those of an unknown earlier gateway; "+
+			"check bootstrap_addresses and the peer port, or wait for more gateways", gateway.Peers.CountRequiredAnswers(), gateway.Peers.CountPeers())
 	}
 	if refusal == nil {
 		gateway.OrderRefusal.Store(nil)

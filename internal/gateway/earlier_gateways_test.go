@@ -1,14 +1,12 @@
 package gateway_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -53,7 +51,7 @@ func (f *firm) postKey(key string) string {
 	return key
 }
 
-// restartRunningGateways makes all peers forget their records.
+// restartRunningGateways stops all of them before it starts any, so that only stored records remain.
 func (c *cluster) restartRunningGateways(added ...*firm) {
 	running := slices.DeleteFunc(slices.Concat(c.firms, added), func(f *firm) bool { return f.stopRun == nil })
 	for _, f := range running {
@@ -506,7 +504,7 @@ func TestRecordsOfRetiredKeyStopNoGateway(t *testing.T) {
 	})
 }
 
-func TestKnownIssueIsolatedStartAfterCanceledFailoverAwaitsSpare(t *testing.T) {
+func TestIsolatedStartAfterCanceledFailoverNeedsNoOption(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -522,37 +520,8 @@ func TestKnownIssueIsolatedStartAfterCanceledFailoverAwaitsSpare(t *testing.T) {
 		time.Sleep(16 * period)
 		first.stopGateway()
 		setConnected(true)
-		first.startGateway()
-		time.Sleep(2 * core.MaxLagBatchCount * period)
-		knownissue.RequireReproduced(t, strings.Contains(first.getStatus().Reason, second.config.PeerAddress))
-		first.stopGateway()
-		first.config.AbandonsEarlierGateways = true
 		c.startAndWait(first)
 		c.checkStreams()
-	})
-}
-
-func TestKnownIssueReplayedRecordHoldsEntriesOfNewDirectory(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		first, liar, keys := c.firms[3], c.firms[0].exposeServices(), c.chain.sets[0]
-		second := first.addGateway(c.TempDir())
-		// The liar has kept this record of a gateway that drained long ago, and the honest peers have restarted since.
-		replayed := peer.Record{Member: first.member, Batch: 1, Role: peer.RoleDraining, ProcessID: peer.NewProcessID(1), Address: "former:1"}
-		replayed.Signature = keys.Keys[3].SignIdentity(protocol.GatewayRecord.BuildMessage(keys.Verifier.NetworkID, 1, replayed.ComputeDigest()))
-		c.startAndWait(c.firms...)
-		time.Sleep(peer.SecondaryBatchCount * period)
-		require.NoError(c, liar.Load().Peers.AddRecord(replayed))
-		ctx, cancel := context.WithTimeout(c.Context(), period)
-		defer cancel()
-		liar.Load().Peers.AnnounceRecord(ctx, replayed)
-		c.startAndWait(second)
-		second.postKey("held")
-		time.Sleep((core.MaxLagBatchCount + 4) * period)
-		knownissue.RequireReproduced(t, strings.Contains(second.getStatus().Reason, replayed.Address))
-		second.stopGateway()
-		second.config.AbandonsEarlierGateways = true
-		second.startGateway()
-		second.waitForEmptyQueue()
 	})
 }
 
@@ -655,23 +624,4 @@ func TestRandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestKnownIssueEntryOvertakesThoseOfForgottenGateway(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		first := c.firms[3]
-		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
-		c.startAndWait(c.firms...)
-		setConnected(false)
-		first.postKey("earlier")
-		first.stopGateway()
-		c.restartRunningGateways()
-		c.startAndWait(second)
-		second.postKey("later")
-		second.waitForEmptyQueue()
-		setConnected(true)
-		c.startAndWait(first)
-		first.waitForEmptyQueue()
-		knownissue.RequireReproduced(t, slices.Equal([]string{"later", "earlier"}, c.firms[0].listFinalKeys(first.member)))
-	})
 }

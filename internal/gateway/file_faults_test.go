@@ -215,7 +215,7 @@ func TestFaultOfEachFileLosesAndRepeatsNoEntrySilently(t *testing.T) {
 					})
 					kinds := slices.Sorted(maps.Keys(f.listFilesByKind()))
 					require.Subset(c, kinds, []string{
-						"acknowledged_serials", "batches/*.segment", "earlier_gateways", "identity", "keys/*.segment", "last_pending_segment", "pending/*.segment", "shards/*.segment",
+						"acknowledged_serials", "batches/*.segment", "earlier_gateways", "identity", "keys/*.segment", "last_pending_segment", "peer_records", "pending/*.segment", "shards/*.segment",
 					})
 					var isLossReported bool
 					for _, kind := range kinds {

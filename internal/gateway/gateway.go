@@ -74,7 +74,7 @@ type Config struct {
 	DiscardPending func(key string)
 	// SkipsPrunedBatches lets the stream skip batches that more than f members have pruned, although others have not answered.
 	SkipsPrunedBatches bool
-	// AbandonsEarlierGateways lets entries overtake those of the member's silent earlier gateways.
+	// AbandonsEarlierGateways lets entries overtake those of the member's silent earlier gateways, also of any that unreachable peers know.
 	AbandonsEarlierGateways bool
 	Logger                  *slog.Logger
 	FurtherMetrics          []prometheus.Collector
@@ -186,6 +186,9 @@ func (gateway *gateway) openDirectory(ctx context.Context) error {
 		return fmt.Errorf("lock data_dir=%s: %w", config.DataDirectory, err)
 	}
 	gateway.closers = append(gateway.closers, unlock)
+	for _, name := range []string{identityFileName, earlierGatewaysFileName, peerRecordsFileName} {
+		gateway.ReportFailure(core.OperationDisk, atomicfile.RemoveTemporaryFiles(gateway.getPath(name)))
+	}
 	if gateway.identity, err = loadIdentity(gateway.getPath(identityFileName), config.Node.GetTrustStore().GetLatestVerifier().NetworkID); err != nil {
 		return err
 	} else if err := gateway.loadOrderState(); err != nil {
@@ -282,9 +285,11 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 		Trust: config.Node.GetTrustStore(), Member: services.Member, BootstrapAddresses: config.BootstrapAddresses,
 		GetAppliedBatch: services.Batches.GetAppliedBatch, GetLatestBatch: services.Chain.GetLatestNumber,
 		GetRequestTimeout: func() time.Duration { return services.Chain.GetLatest().GetRequestTimeout() },
-		DialContext:       config.Testing.DialContext, WrapHandler: config.Testing.WrapHandler, Logger: config.Logger,
+		DialContext:       config.Testing.DialContext, WrapHandler: config.Testing.WrapHandler, Logger: config.Logger, WriteRecords: gateway.writePeerRecords,
 	})
 	if err := services.Peers.SetRecord(*gateway.identity.record, gateway.identity.getTLSKey()); err != nil {
+		return err
+	} else if err := gateway.loadPeerRecords(); err != nil {
 		return err
 	}
 	gateway.applyOrderState()
@@ -306,6 +311,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 
 	services.Goroutines.Go(func() { services.Peers.ServePeers(ctx, config.PeerListener) })
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
+	services.Goroutines.Go(func() { services.Peers.StoreRecords(ctx) })
 	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
 	gateway.reportsStop.Store(true)
 	services.Goroutines.Go(func() {

@@ -37,6 +37,7 @@ func (c *cluster) stopAfterSeal() {
 	require.NoError(c, c.chain.latest.WaitForValue(c.Context(), c.chain.latest.GetValue()+1))
 	time.Sleep(period - time.Millisecond)
 	for _, f := range c.firms {
+		f.refuseSignatures(1) // As in a crash, it does not report its stop, which would take time.
 		f.stopGateway()
 	}
 	c.chain.mutex.Lock()

@@ -186,7 +186,7 @@ func TestRestartedGatewayTakesOverFromStoppedSuccessorThatSealsNeed(t *testing.T
 		require.Empty(c, first.postNewEntries(1, 1))
 		second.startGateway()
 		c.waitUntil("the first gateway is superseded", func() bool { return first.getStatus().State == document.GatewaySuperseded })
-		c.waitUntil("the second gateway is ready", second.isReady)
+		second.requireWaitsForPeers()
 		second.stopGateway()
 		first.stopGateway()
 		c.startAndWait(first, c.firms[2])

@@ -23,6 +23,9 @@ const (
 	formerMemberBatchCount = 64
 	// maxSecondaryCount is the number of superseded gateways of one member that peers accept at a time.
 	maxSecondaryCount = 3
+	// maxPredecessorCount is the number of displaced active records of one member that peers keep.
+	maxPredecessorCount = 4
+	maxCountOfMember    = 1 + maxSecondaryCount + maxPredecessorCount
 	// SecondaryBatchCount is the number of certified batches for which the record of a superseded gateway is valid.
 	SecondaryBatchCount   = 32
 	processRandomBitCount = 24
@@ -136,40 +139,62 @@ func compareRecords(a, b *verifiedRecord) int {
 // memberRecords holds the newest records of one member. It is never modified in place.
 type memberRecords struct {
 	active *verifiedRecord
-	// predecessor is the last active record of another address than that of active. It is kept at least until its gateway has reported.
-	predecessor *verifiedRecord
+	// predecessors has the last active record of each other address whose gateway has not reported, the oldest first.
+	// The last one stays until the next active record.
+	predecessors []*verifiedRecord
 	// secondaries has one record for each address, the oldest first.
 	secondaries []*verifiedRecord
+	// version is that of the directory after the last change.
+	version uint64
 }
 
 // addRecord returns the records with added, and false if they have no use for it.
 func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecords, isUsed bool) {
 	switch {
 	case added.Role != RoleActive:
-		hasAddress := func(secondary *verifiedRecord) bool { return secondary.Address == added.Address }
-		if index := slices.IndexFunc(held.secondaries, hasAddress); index >= 0 && !added.supersedesRecord(held.secondaries[index]) {
-			return held, false
-		}
-		secondaries := append([]*verifiedRecord{added}, slices.DeleteFunc(slices.Clone(held.secondaries), hasAddress)...)
-		slices.SortStableFunc(secondaries, compareRecords)
+		secondaries := insertRecord(held.secondaries, added)
 		if held.secondaries = secondaries; len(secondaries) > maxSecondaryCount {
 			index := max(0, slices.IndexFunc(secondaries, func(secondary *verifiedRecord) bool { return !secondary.MayHaveEntries() }))
 			held.secondaries = slices.Delete(secondaries, index, index+1)
 		}
-		return held, slices.Contains(held.secondaries, added)
+		return held.prunePredecessors(true), slices.Contains(held.secondaries, added)
 	case added.supersedesRecord(held.active):
-		if held.active != nil && held.active.Address != added.Address {
-			held.predecessor = held.active
-		} else if held.predecessor != nil && held.hasReported(held.predecessor) {
-			held.predecessor = nil
+		hasMoved := held.active != nil && held.active.Address != added.Address
+		if hasMoved {
+			held.predecessors = insertRecord(held.predecessors, held.active)
 		}
 		held.active = added
-		return held, true
-	case added.Address != held.active.Address && added.supersedesRecord(held.predecessor):
-		held.predecessor = added
-		return held, true
+		return held.prunePredecessors(hasMoved), true
+	case added.Address != held.active.Address:
+		held.predecessors = insertRecord(held.predecessors, added)
+		held = held.prunePredecessors(true)
+		return held, slices.Contains(held.predecessors, added)
 	}
 	return held, false
+}
+
+// insertRecord returns a sorted copy of records in which added replaces that of its address, or records itself if that one is no older.
+func insertRecord(records []*verifiedRecord, added *verifiedRecord) []*verifiedRecord {
+	hasAddress := func(held *verifiedRecord) bool { return held.Address == added.Address }
+	if index := slices.IndexFunc(records, hasAddress); index >= 0 && !added.supersedesRecord(records[index]) {
+		return records
+	}
+	records = append([]*verifiedRecord{added}, slices.DeleteFunc(slices.Clone(records), hasAddress)...)
+	slices.SortStableFunc(records, compareRecords)
+	return records
+}
+
+// prunePredecessors removes those that have reported, except the last if keepsLast.
+// Beyond maxPredecessorCount it keeps the oldest ones and the last, because a gateway takes no entries before the earlier ones have reported.
+func (held memberRecords) prunePredecessors(keepsLast bool) memberRecords {
+	var kept []*verifiedRecord
+	for index, predecessor := range held.predecessors {
+		if isLast := index == len(held.predecessors)-1; isLast && keepsLast || !held.hasReported(predecessor) && (isLast || len(kept) < maxPredecessorCount-1) {
+			kept = append(kept, predecessor)
+		}
+	}
+	held.predecessors = kept
+	return held
 }
 
 // hasReported reports whether the gateway of earlier has since signed a secondary record without RoleAwaiting, or has become active again.
@@ -186,6 +211,8 @@ type directory struct {
 	getAppliedBatch, getLatestBatch func() uint64
 	// changed is signaled for each new record.
 	changed chan struct{}
+	// version counts the new records. It is raised under mutex.
+	version channels.Watermark
 
 	mutex   sync.RWMutex
 	records map[protocol.MemberID]memberRecords
@@ -214,7 +241,9 @@ func (directory *directory) addRecord(record Record) error {
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
 	if updated, isUsed := directory.records[record.Member].addRecord(added); isUsed {
+		updated.version = directory.version.GetValue() + 1
 		directory.records[record.Member] = updated
+		directory.version.RaiseValue(updated.version)
 		channels.SendSignal(directory.changed)
 	}
 	return nil
@@ -243,12 +272,13 @@ func (directory *directory) isMisdated(record *verifiedRecord) bool {
 	return err != nil || resolved.keySequence != record.keySequence
 }
 
-// findPredecessor returns the predecessor in held, or nil.
-func (directory *directory) findPredecessor(held memberRecords) *Record {
-	if held.predecessor == nil || directory.isMisdated(held.predecessor) {
-		return nil
+func (directory *directory) listPredecessors(held memberRecords) (records []Record) {
+	for _, predecessor := range held.predecessors {
+		if !directory.isMisdated(predecessor) {
+			records = append(records, predecessor.Record)
+		}
 	}
-	return &held.predecessor.Record
+	return records
 }
 
 // hasRetiredKey counts certified batches, which advance without any gateway. The last key of a former member is never retired.

@@ -104,18 +104,18 @@ func (network *Network) exchangeWithAddress(ctx context.Context, address string,
 	network.exchangeRecords(ctx, transport, address, records)
 }
 
-// exchangeRecords reports whether the gateway at address has answered.
-func (network *Network) exchangeRecords(ctx context.Context, transport *http.Transport, address string, records recordList) bool {
+// exchangeRecords returns the records with which the gateway at address has answered, or false if it has not.
+func (network *Network) exchangeRecords(ctx context.Context, transport *http.Transport, address string, records recordList) (received recordList, isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	answer, err := network.callAddress(ctx, transport, address, postRecords, 0, codec.Encode(&records), maxRecordListSize)
 	if err == nil {
-		_, err = network.addRecords(answer)
+		received, err = network.addRecords(answer)
 	}
 	if err != nil {
 		network.options.Logger.Debug("exchange gateway records", "address", address, "error", err)
 	}
-	return err == nil
+	return received, err == nil
 }
 
 // addRecords stops at the first invalid signature, so that a list costs at most one needless verification.
@@ -123,7 +123,6 @@ func (network *Network) addRecords(encoded []byte) (records recordList, err erro
 	if err := codec.Decode(encoded, &records); err != nil {
 		return nil, err
 	}
-	const maxCountOfMember = 2 + maxSecondaryCount
 	counts := make(map[protocol.MemberID]int, len(records))
 	for _, record := range records {
 		if counts[record.Member]++; counts[record.Member] > maxCountOfMember {
@@ -136,19 +135,20 @@ func (network *Network) addRecords(encoded []byte) (records recordList, err erro
 	return records, nil
 }
 
-func (network *Network) handleRecords(_ context.Context, request *Request) ([]byte, error) {
+func (network *Network) handleRecords(ctx context.Context, request *Request) ([]byte, error) {
 	link := network.getLink(request.Sender)
 	if request.BodySize <= len(codec.Encode(&recordList{})) || !link.gossipRate.Allow() || link.isReceivingRecords.Swap(true) {
-		held := network.directory.findRecords(request.Sender)
+		held, err := network.waitForStoredRecords(ctx, request.Sender)
+		if err != nil {
+			return nil, err
+		}
 		records := recordList(network.directory.listValidRecords(held))
 		for _, secondary := range held.secondaries {
 			if !slices.Contains(records, secondary.Record) && !network.directory.isMisdated(secondary) {
 				records = append(records, secondary.Record) // A restarted successor needs the last report, however old.
 			}
 		}
-		if predecessor := network.directory.findPredecessor(held); predecessor != nil {
-			records = append(records, *predecessor)
-		}
+		records = append(records, network.directory.listPredecessors(held)...)
 		return codec.Encode(&records), nil
 	}
 	request.ReleaseAfterAnswer(func() { link.isReceivingRecords.Store(false) })

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
@@ -67,6 +68,8 @@ type Options struct {
 	GetAppliedBatch, GetLatestBatch func() uint64
 	// GetRequestTimeout returns how long a handler may wait, or read a body.
 	GetRequestTimeout func() time.Duration
+	// WriteRecords replaces the stored records durably. Unless it is nil, the caller must run StoreRecords.
+	WriteRecords func(encoded []byte) error
 	// DialContext is nil for TCP.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// WrapHandler is nil, except to test a faulty gateway.
@@ -88,6 +91,8 @@ type Network struct {
 	credential atomic.Pointer[credential]
 	// settledBatch is the last argument of SetSettledBatch.
 	settledBatch atomic.Uint64
+	// writtenVersion is the directory's version at the last call of WriteRecords that has returned.
+	writtenVersion channels.Watermark
 
 	mutex sync.Mutex
 	links map[protocol.MemberID]*link

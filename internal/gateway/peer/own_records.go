@@ -14,8 +14,8 @@ import (
 type OwnRecords struct {
 	// Active is the zero value while none is known.
 	Active Record
-	// Predecessor is the last active record of another address than that of Active, or nil.
-	Predecessor *Record
+	// Predecessors holds active records of other addresses than that of Active, the oldest first. The last one may have reported.
+	Predecessors []Record
 	// Secondaries holds the unexpired records of superseded processes, also if Active has a newer identity key.
 	Secondaries []Record
 	// Expired holds the other secondary records.
@@ -52,7 +52,7 @@ func (network *Network) ProbeActiveGateway(ctx context.Context) bool {
 // FindOwnRecords returns what the directory holds. It asks no peer.
 func (network *Network) FindOwnRecords() OwnRecords {
 	held := network.directory.findRecords(network.options.Member)
-	records := OwnRecords{Predecessor: network.directory.findPredecessor(held)}
+	records := OwnRecords{Predecessors: network.directory.listPredecessors(held)}
 	if held.active != nil {
 		records.Active = held.active.Record
 	}
@@ -87,15 +87,18 @@ func (network *Network) FindEarlierDrainingGateway() (earlier *Record, isExpired
 // SetSettledBatch makes FindEarlierDrainingGateway ignore the expired records of the processes that have started up to batch.
 func (network *Network) SetSettledBatch(batch uint64) { network.settledBatch.Store(batch) }
 
-// RefreshOwnRecords asks the connected peers for the records of this member, and reports whether more than f of them have answered before ctx ends.
+// RefreshOwnRecords asks the connected peers for the records of this member, and reports whether CountRequiredAnswers of them have answered before ctx ends.
+// An answer counts only if it shows that the peer has stored this gateway's record or a later one, or if it is empty, like those of commit a5c6ce3f.
 func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
-	requiredCount := network.countRequiredAnswers()
+	requiredCount := network.CountRequiredAnswers()
 	return network.CountPeers() >= requiredCount && network.exchangeWithPeers(ctx, nil, false) == requiredCount
 }
 
-func (network *Network) countRequiredAnswers() int {
+// CountRequiredAnswers returns the number of peers that a seal needs, and at least a majority of them, so that two gateways of a member hear from a common peer.
+func (network *Network) CountRequiredAnswers() int {
 	memberCount := network.options.Trust.GetLatestVerifier().GetMemberCount()
-	return min(protocol.ComputeFaultLimit(memberCount)+1, memberCount-1)
+	peerCount := memberCount - 1
+	return min(max(protocol.ComputeStorerThreshold(memberCount)-1, peerCount/2+1), peerCount)
 }
 
 // AnnounceRecord sends the secondary record announced to all peers, after that of this gateway. It returns once one of them lists it, none answers, or ctx ends.
@@ -113,9 +116,11 @@ func (network *Network) AnnounceRecord(ctx context.Context, announced Record) {
 	}
 }
 
-// exchangeWithPeers returns the number of answers, up to countRequiredAnswers. Unless dialsPeers, it asks only the connected peers.
+// exchangeWithPeers returns the number of answers, up to CountRequiredAnswers. Unless dialsPeers, it asks only the connected peers, and counts like RefreshOwnRecords.
 func (network *Network) exchangeWithPeers(ctx context.Context, records recordList, dialsPeers bool) (answerCount int) {
-	set, requiredCount := network.options.Trust.GetLatestVerifier().MemberSet, network.countRequiredAnswers()
+	set, requiredCount := network.options.Trust.GetLatestVerifier().MemberSet, network.CountRequiredAnswers()
+	own := network.credential.Load().record
+	isCurrent := func(listed Record) bool { return listed.Member == own.Member && listed.Batch >= own.Batch }
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answered, requestCount := make(chan bool, len(set.Members)), 0
@@ -124,7 +129,10 @@ func (network *Network) exchangeWithPeers(ctx context.Context, records recordLis
 		link, active := network.getLink(member), network.directory.findRecords(member).active
 		if member != network.options.Member && active != nil && (dialsPeers || link.outbound.Load() != nil) {
 			requestCount++
-			go func() { answered <- network.exchangeRecords(ctx, link.transport, active.Address, records) }()
+			go func() {
+				received, isAnswered := network.exchangeRecords(ctx, link.transport, active.Address, records)
+				answered <- isAnswered && (dialsPeers || len(received) == 0 || slices.ContainsFunc(received, isCurrent))
+			}()
 		}
 	}
 	for ; requestCount > 0 && answerCount < requiredCount; requestCount-- {
@@ -140,8 +148,8 @@ func (network *Network) exchangeWithPeers(ctx context.Context, records recordLis
 func (network *Network) findSiblingAddress() string {
 	if records := network.FindOwnRecords(); records.Active.Address != network.credential.Load().record.Address {
 		return records.Active.Address
-	} else if records.Predecessor != nil && network.needsBootstrap() {
-		return records.Predecessor.Address
+	} else if len(records.Predecessors) > 0 && network.needsBootstrap() {
+		return records.Predecessors[len(records.Predecessors)-1].Address
 	}
 	return ""
 }

@@ -1,0 +1,254 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/diskfault"
+)
+
+// requireWaitsForPeers requires that f refuses entries because too few peers have answered, and says so.
+func (f *firm) requireWaitsForPeers() {
+	f.Helper()
+	time.Sleep(20 * period)
+	f.requireCatchingUp("have answered since the start")
+}
+
+// restrictDials makes the next processes of f reach only targets, until the returned function is called.
+func (f *firm) restrictDials(targets ...*firm) (allowAll func()) {
+	var allowsAll atomic.Bool
+	f.config.Testing.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !allowsAll.Load() && !slices.ContainsFunc(targets, func(target *firm) bool { return target.config.PeerAddress == address }) {
+			return nil, syscall.ECONNREFUSED
+		}
+		return f.network.dialAddress(ctx, network, address)
+	}
+	return func() { allowsAll.Store(true) }
+}
+
+// crashWithPendingEntry returns the key of an entry that f holds while it is down.
+func (f *firm) crashWithPendingEntry(setConnected func(bool)) string {
+	setConnected(false)
+	key := f.postKey("earlier")
+	f.stopGateway()
+	setConnected(true)
+	return key
+}
+
+func TestRestartOfAllPeersLetsNoEntryOvertake(t *testing.T) {
+	for _, hasSpareRun := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasSpareRun=", hasSpareRun), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first := c.firms[3]
+				second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+				c.startAndWait(c.firms...)
+				key := first.crashWithPendingEntry(setConnected)
+				if hasSpareRun {
+					// The peers then hold the record of first only as the predecessor.
+					second.startGateway()
+					time.Sleep(8 * period)
+					second.stopGateway()
+					second.config.DataDirectory = c.TempDir()
+				}
+				c.restartRunningGateways()
+				second.startGateway()
+				second.requireWaitsFor(first)
+				c.startAndWait(first)
+				c.checkDrain(first, second, []string{key, first.postKey("later")})
+			})
+		})
+	}
+}
+
+func TestGatewayThatReachesTooFewPeersLetsNoEntryOvertake(t *testing.T) {
+	for _, isNewDirectory := range []bool{true, false} {
+		t.Run(fmt.Sprint("isNewDirectory=", isNewDirectory), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first := c.firms[3]
+				second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+				if c.startAndWait(c.firms[:3]...); !isNewDirectory {
+					c.startAndWait(second)
+					second.stopGateway()
+				}
+				c.startAndWait(first)
+				key := first.crashWithPendingEntry(setConnected)
+				for _, f := range c.firms[:3] {
+					f.stopGateway()
+				}
+				// The only running peer serves the stream, and has no record of first.
+				require.NoError(c, os.Remove(filepath.Join(c.firms[2].config.DataDirectory, "peer_records")))
+				c.firms[2].startGateway()
+				second.startGateway()
+				second.requireWaitsForPeers()
+				c.startAndWait(c.firms[:2]...)
+				second.requireWaitsFor(first)
+				c.startAndWait(first)
+				c.checkDrain(first, second, []string{key, first.postKey("later")})
+			})
+		})
+	}
+}
+
+// Each spare stops before it has heard of the first gateway.
+func TestBrieflyRunningSparesLetNoEntryOvertake(t *testing.T) {
+	for name, endSpare := range map[string]func(*firm){
+		"stopped": (*firm).stopGateway,
+		"crashed": func(f *firm) { f.refuseSignatures(1); f.stopGateway() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first := c.firms[3]
+				latest, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+				c.startAndWait(c.firms...)
+				key := first.crashWithPendingEntry(setConnected)
+				for range 5 {
+					require.NoError(c, c.chain.latest.WaitForValue(c.Context(), c.chain.latest.GetValue()+2))
+					latest.startGateway()
+					time.Sleep(period / 2)
+					endSpare(latest)
+					latest = latest.addGateway(c.TempDir())
+				}
+				latest.startGateway()
+				latest.requireWaitsFor(first)
+				first.startGateway()
+				c.waitUntil("the entry is final", func() bool { return slices.Equal([]string{key}, c.firms[0].listFinalKeys(first.member)) })
+			})
+		})
+	}
+}
+
+func TestGatewayWithoutPeersTakesEntriesOnlyIfEarlierOnesAreAbandoned(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.firms[3]
+		f.startGateway()
+		f.requireWaitsForPeers()
+		f.stopGateway()
+		f.config.AbandonsEarlierGateways = true
+		c.startAndWait(f)
+		require.Empty(c, f.postNewEntries(1, 1))
+		c.startAndWait(c.firms[:3]...)
+		c.checkStreams()
+	})
+}
+
+// With 7 members, two groups of f+1 peers need not share one.
+func TestGatewayWithHalfOfItsPeersTakesNoEntry(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 7}, func(c *cluster) {
+		f := c.firms[6]
+		allowAll := f.restrictDials(c.firms[:3]...)
+		c.startAndWait(c.firms[:6]...)
+		f.startGateway()
+		f.requireWaitsForPeers()
+		allowAll()
+		c.waitUntil("the gateway is ready", f.isReady)
+	})
+}
+
+func TestPeerAnswersOnlyOnceItHasStoredRecord(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		var isBlocked atomic.Bool
+		for _, f := range c.firms[:2] {
+			f.config.Testing.FaultHook = func(_ diskfault.Operation, path string) error {
+				for filepath.Base(path) == "peer_records" && isBlocked.Load() {
+					time.Sleep(period)
+				}
+				return nil
+			}
+		}
+		c.startAndWait(c.firms[:3]...)
+		isBlocked.Store(true)
+		defer isBlocked.Store(false)
+		c.firms[3].startGateway()
+		c.firms[3].requireWaitsForPeers()
+		isBlocked.Store(false)
+		c.waitUntil("the gateway is ready", c.firms[3].isReady)
+	})
+}
+
+// replayDrainingRecord moves a firm's gateway moveCount times and restarts all peers. A liar then replays a draining record of the first address.
+// It returns that address, and the next gateway of the firm, which has taken an entry.
+func (c *cluster) replayDrainingRecord(moveCount int) (address string, latest *firm) {
+	latest, liar := c.firms[3], c.firms[0].exposeServices()
+	c.startAndWait(c.firms...)
+	latest.postBacklog("a")
+	var replayed peer.Record
+	for index := range moveCount {
+		previous := latest
+		latest = latest.addGateway(c.TempDir())
+		services := latest.exposeServices()
+		if c.startAndWait(latest); index == 0 {
+			replayed = services.Load().Peers.FindOwnRecords().Secondaries[0]
+			require.Equal(c, peer.RoleDraining, replayed.Role)
+		}
+		c.waitUntil("the previous gateway has drained", func() bool { return previous.getStatus().PendingCount == 0 })
+		previous.stopGateway()
+	}
+	time.Sleep(peer.SecondaryBatchCount * period)
+	c.firms[0].stopGateway()
+	require.NoError(c, os.RemoveAll(filepath.Join(c.firms[0].config.DataDirectory, "peer_records")))
+	c.restartRunningGateways()
+	c.startAndWait(c.firms[0])
+	require.NoError(c, liar.Load().Peers.AddRecord(replayed))
+	ctx, cancel := context.WithTimeout(c.Context(), period)
+	defer cancel()
+	liar.Load().Peers.AnnounceRecord(ctx, replayed)
+	latest.stopGateway()
+	latest = latest.addGateway(c.TempDir())
+	c.startAndWait(latest)
+	latest.postKey("later")
+	return replayed.Address, latest
+}
+
+func TestReplayedRecordHoldsNoEntryAfterRestartOfPeers(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		_, latest := c.replayDrainingRecord(1)
+		latest.waitForEmptyQueue()
+	})
+}
+
+func TestKnownIssueReplayedRecordHoldsEntriesAfterManyMoves(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		address, latest := c.replayDrainingRecord(4)
+		time.Sleep((core.MaxLagBatchCount + 4) * period)
+		knownissue.RequireReproduced(t, strings.Contains(latest.getStatus().Reason, "peer_address="+address))
+		latest.stopGateway()
+		latest.config.AbandonsEarlierGateways = true
+		latest.startGateway()
+		latest.waitForEmptyQueue()
+	})
+}
+
+// The liar answers both gateways, and conceals the first from the second. To each, the partition looks like one stopped peer.
+func TestKnownIssueLiarAndPartitionHideEarlierGateway(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		liar, first := c.firms[0], c.firms[3]
+		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+		c.startAndWait(liar, c.firms[1], first)
+		key := first.crashWithPendingEntry(setConnected)
+		c.firms[1].stopGateway()
+		liar.stopGateway()
+		require.NoError(c, os.Remove(filepath.Join(liar.config.DataDirectory, "peer_records")))
+		c.startAndWait(liar, c.firms[2], second)
+		second.postKey("later")
+		second.waitForEmptyQueue()
+		c.startAndWait(first)
+		first.waitForEmptyQueue()
+		require.Equal(c, document.GatewayReady, first.getStatus().State)
+		knownissue.RequireReproduced(t, slices.Equal([]string{"later", key}, liar.listFinalKeys(first.member)))
+	})
+}
