@@ -28,4 +28,3 @@ Listed as a known issue without a fix. A model testing second gateways then show
   The test of a superseded gateway with a full disk required the overtaking. `gateway.SuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned` replaces it.
 - **Cost:** a failover to another address needs the flag, also if the crashed gateway had nothing pending. So does a kill within a batch of a drain's end, unless that gateway starts again. A start without peers takes 2 s longer.
 - **What remains:** [a later fix](bug-peers-forget-earlier-gateway.md) covers gateways that peers forgot, replayed records and a start without peers.
-  A removed firm's superseded gateway with an expired record cannot read the stream. Accepting that record would also revive each one that a leaked token has signed. Test: `KnownIssueSupersededGatewayOfRemovedFirmStaysUndecided`.

@@ -17,7 +17,6 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -274,22 +273,39 @@ func TestDrainingGatewayKeepsItsRankWithoutIdentityOrBootstrapAddresses(t *testi
 	}
 }
 
-func TestKnownIssueSupersededGatewayOfRemovedFirmStaysUndecided(t *testing.T) {
+func TestSupersededGatewayOfRemovedFirmLearnsOutcomesUnlessAbandoned(t *testing.T) {
 	const handoverBatch = 60
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
-	runCluster(t, clusterOptions{memberCount: 5, edits: []testnet.Edit{{Leaving: []protocol.MemberID{4}}}, editParameters: editParameters}, func(c *cluster) {
-		c.chain.namingDelay.Store(handoverBatch / 2)
-		first := c.firms[4]
-		second := first.addGateway(c.TempDir())
-		first.lastNodeBatch, second.lastNodeBatch = handoverBatch, handoverBatch
-		c.startDrain(first, second)
-		first.stopGateway()
-		c.waitUntil("the member has left", func() bool { return second.getStatus().State == document.GatewayLeft })
-		time.Sleep(4 * period)
-		first.startGateway()
-		time.Sleep(conditionTimeout)
-		knownissue.RequireReproduced(t, first.getStatus().State != document.GatewayLeft)
-	})
+	for _, name := range []string{"draining", "unreported", "abandoned"} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 5, edits: []testnet.Edit{{Leaving: []protocol.MemberID{4}}}, editParameters: editParameters}, func(c *cluster) {
+				c.chain.namingDelay.Store(handoverBatch / 2)
+				first := c.firms[4]
+				second, services := first.addGateway(c.TempDir()), first.exposeServices()
+				first.lastNodeBatch, second.lastNodeBatch, second.config.AbandonsEarlierGateways = handoverBatch, handoverBatch, name == "abandoned"
+				c.startAndWait(c.firms...)
+				keys := slices.Concat(first.postBacklog("a"), first.postBacklog("b"))
+				if time.Sleep(period); name != "unreported" {
+					c.startAndWait(second)
+				}
+				if first.stopGateway(); name == "unreported" {
+					second.startGateway()
+				}
+				c.waitUntil("the member has left", func() bool { return second.getStatus().State == document.GatewayLeft })
+				time.Sleep(4 * period)
+				second.stopGateway()
+				second.startGateway()
+				if first.startGateway(); name == "abandoned" {
+					time.Sleep(20 * period)
+					require.NotEqual(c, document.GatewayLeft, first.getStatus().State)
+					return
+				}
+				c.waitUntil("the first gateway has the outcomes", func() bool { return first.getStatus().State == document.GatewayLeft })
+				require.Equal(c, keys, append(c.firms[0].listFinalKeys(first.member), listKeys(first.listDroppedEntries())...))
+				require.Error(c, downloadBatch(services.Load(), handoverBatch-8, time.Second), "other members still refuse the key")
+			})
+		})
+	}
 }
 
 func TestGatewayRestartsAfterTakeoverFromCrashedSuccessor(t *testing.T) {
@@ -504,25 +520,29 @@ func TestRecordsOfRetiredKeyStopNoGateway(t *testing.T) {
 	})
 }
 
-func TestIsolatedStartAfterCanceledFailoverNeedsNoOption(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		first := c.firms[3]
-		second := first.addGateway(c.TempDir())
-		setConnected := first.interceptDials()
-		c.startAndWait(c.firms...)
-		require.Empty(c, first.postNewEntries(120, entry.MaxDataSize))
-		first.stopGateway()
-		second.startGateway()
-		time.Sleep(8 * period)
-		second.stopGateway()
-		setConnected(false)
-		first.startGateway()
-		time.Sleep(16 * period)
-		first.stopGateway()
-		setConnected(true)
-		c.startAndWait(first)
-		c.checkStreams()
-	})
+func TestInterruptedStartAfterCanceledFailoverNeedsNoOption(t *testing.T) {
+	for _, isConnected := range []bool{false, true} {
+		t.Run(fmt.Sprint("isConnected=", isConnected), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first := c.firms[3]
+				second := first.addGateway(c.TempDir())
+				setConnected := first.interceptDials()
+				c.startAndWait(c.firms...)
+				require.Empty(c, first.postNewEntries(120, entry.MaxDataSize))
+				first.stopGateway()
+				second.startGateway()
+				time.Sleep(8 * period)
+				second.stopGateway()
+				setConnected(isConnected)
+				first.startGateway()
+				time.Sleep(16 * period)
+				first.stopGateway()
+				setConnected(true)
+				c.startAndWait(first)
+				c.checkStreams()
+			})
+		})
+	}
 }
 
 func TestGatewayThatIsCutOffAtRotationReportsNoDrain(t *testing.T) {

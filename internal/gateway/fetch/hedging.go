@@ -84,6 +84,9 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 	defer cancel()
 	startTime := time.Now()
 	unasked := append(fetcher.latencies.sortMembers(query.set, fetcher.Member), query.formerMembers...)
+	if index := slices.Index(unasked, fetcher.Member); index > 0 {
+		unasked[0], unasked[index] = unasked[index], unasked[0] // All other members may refuse a former member's superseded gateway.
+	}
 	requestCount := min(len(unasked), cmp.Or(query.maxRequestCount, len(unasked)))
 	unasked, replies := unasked[:requestCount], make(chan reply, requestCount)
 	askMembers := func(count int) {

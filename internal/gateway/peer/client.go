@@ -110,7 +110,9 @@ func (network *Network) newTransport(expectedMember *protocol.MemberID, handleCo
 // No peer can delay its return beyond the end of ctx.
 func (network *Network) CallMember(ctx context.Context, member protocol.MemberID, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
 	answer, err := network.callActiveGateway(ctx, member, route, batch, body, maxAnswerSize)
-	if err == nil || route != GetShard && route != GetBatch {
+	if err != nil && member == network.options.Member && route.method == http.MethodGet && network.isRefusedAfterRemoval() {
+		return network.callAddress(ctx, network.getLink(member).secondaryTransport, network.FindOwnRecords().Active.Address, route, batch, body, maxAnswerSize)
+	} else if err == nil || route != GetShard && route != GetBatch {
 		return answer, err
 	}
 	// A gateway signs shards until it learns that it is superseded, so it can be their member's only holder.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -82,6 +83,25 @@ func (network *Network) FindEarlierDrainingGateway() (earlier *Record, isExpired
 		}
 	}
 	return nil, false
+}
+
+// isRefusedAfterRemoval reports whether the member has left, and this gateway's TLS key has no valid record, which it can no longer renew.
+func (network *Network) isRefusedAfterRemoval() bool {
+	own := &network.credential.Load().record
+	return entry.FindRemoval(network.options.Trust, own.Member) != nil && network.directory.authorizeKey(own.Member, own.TLSKey) != nil
+}
+
+// isAwaitedAfterRemoval reports whether the member has left, and sender is a gateway of it that has neither drained nor been abandoned.
+// Other members cannot know that, so only this gateway can give it the batches that decide its entries.
+func (network *Network) isAwaitedAfterRemoval(sender *Record) bool {
+	if sender.Member != network.options.Member || entry.FindRemoval(network.options.Trust, sender.Member) == nil {
+		return false
+	}
+	held := network.directory.findRecords(sender.Member)
+	return slices.ContainsFunc(slices.Concat(held.secondaries, held.predecessors), func(record *verifiedRecord) bool {
+		isAwaited := record.MayHaveEntries() || record.Role == RoleActive && !held.hasReported(record)
+		return isAwaited && record.TLSKey == sender.TLSKey && record.GetStartBatch() > network.settledBatch.Load()
+	})
 }
 
 // SetSettledBatch makes FindEarlierDrainingGateway ignore the expired records of the processes that have started up to batch.

@@ -148,7 +148,7 @@ func (network *Network) serveRequest(route Route, parsed *Request, response http
 		inbound.lastRequestAt.Store(time.Now().UnixNano())
 	}
 	sender := &inbound.record
-	if err := network.directory.authorizeKey(sender.Member, sender.TLSKey); err != nil {
+	if err := network.directory.authorizeKey(sender.Member, sender.TLSKey); err != nil && (route.method != http.MethodGet || !network.isAwaitedAfterRemoval(sender)) {
 		response.Header().Set("Connection", "close")
 		return nil, err
 	}
