@@ -48,22 +48,30 @@ type trackedNode struct {
 	feed        *feed.Feed
 	pool        *stamp.Pool
 	clockOffset atomic.Int64
-	isClockSlow atomic.Bool
-	batch       uint64
+	// stoppedDuration is missing from both of the node's clocks.
+	stoppedDuration atomic.Int64
+	isClockSlow     atomic.Bool
+	batch           uint64
 	// areNoncesLost keeps pending nonces out of the batches.
 	areNoncesLost bool
 }
 
+// runTrackedNode runs a member, whose peers' samples confirm its clock unless isClockSlow is set.
 func runTrackedNode(t *testing.T, test func(*testing.T, *trackedNode)) {
+	runTracker(t, func(protocol.Instant) bool { return false }, test)
+}
+
+func runTracker(t *testing.T, isClockSuspect func(protocol.Instant) bool, test func(*testing.T, *trackedNode)) {
 	trust := testnet.New(4, 1, protocol.GetDefaultParameters()).Trust
 	synctest.Test(t, func(t *testing.T) {
 		node := &trackedNode{feed: feed.New(trust, nil), pool: stamp.NewPool(stamp.Config{WakeEngine: func() {}, DrawSalt: func() protocol.Hash { return protocol.Hash{} }})}
 		startedAt := time.Now()
 		node.feed.SetClock(func() protocol.Instant {
-			return protocol.Instant{Monotonic: time.Since(startedAt), UnixNanos: time.Now().UnixNano() + node.clockOffset.Load()}
+			now := time.Now().Add(-time.Duration(node.stoppedDuration.Load()))
+			return protocol.Instant{Monotonic: now.Sub(startedAt), UnixNanos: now.UnixNano() + node.clockOffset.Load()}
 		})
 		node.feed.SetStoredHead(protocol.Header{})
-		node.Tracker = freshness.NewTracker(freshness.Config{Trust: trust, Feed: node.feed, Stamps: node.pool, IsClockSlow: func(protocol.Instant) bool { return node.isClockSlow.Load() }})
+		node.Tracker = freshness.NewTracker(freshness.Config{Trust: trust, Feed: node.feed, Stamps: node.pool, IsClockSuspect: isClockSuspect, IsClockSlow: func(protocol.Instant) bool { return node.isClockSlow.Load() }})
 		go node.RunTasks(t.Context())
 		test(t, node)
 	})
@@ -214,13 +222,49 @@ func TestCalibratedClockHidesNoLag(t *testing.T) {
 	})
 }
 
-// Expected failure: without a sample of an honest clock, the node has the inputs of one whose clock and batches are timely.
-func TestKnownIssueUnsampledSlowClockHidesEqualLag(t *testing.T) {
-	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+func TestUnsampledSlowClockHidesNoLag(t *testing.T) {
+	const delay = 3 * time.Second
+	for _, healthySlotCount := range []int{0, 8} {
+		runTracker(t, nil, func(t *testing.T, node *trackedNode) {
+			node.runSlots(healthySlotCount, 0)
+			require.Equal(t, healthySlotCount == 0, node.GetState().IsStale)
+			node.clockOffset.Store(int64(-delay))
+			node.runSlots(4, delay)
+			for range 40 {
+				node.runSlots(1, delay)
+				require.True(t, node.GetState().IsStale, "healthySlotCount=%d", healthySlotCount)
+			}
+			time.Sleep(2 * delay)
+		})
+	}
+}
+
+func TestUnsampledClockIsConfirmedOnceAMinute(t *testing.T) {
+	runTracker(t, nil, func(t *testing.T, node *trackedNode) {
+		require.Positive(t, node.runSlots(4, 0))
+		require.Zero(t, node.runSlots(100, 0))
+		require.Positive(t, node.runSlots(30, 0))
+		node.areNoncesLost = true
+		for range 14 * 120 {
+			node.runSlots(1, 0)
+			require.False(t, node.GetState().IsStale, "a coordinator that omits the nonces has a shorter term")
+		}
+		node.runSlots(120, 0)
+		require.True(t, node.GetState().IsStale, "the confirmation must expire")
+	})
+}
+
+// Expected failure: until its next sample or nonce, the node has the inputs of one whose clocks ran and whose batches are timely.
+func TestKnownIssueStoppedClocksHideEqualLag(t *testing.T) {
+	runTracker(t, nil, func(t *testing.T, node *trackedNode) {
 		const delay = 3 * time.Second
-		node.clockOffset.Store(int64(-delay))
+		node.runSlots(8, 0)
+		node.runSlots(int(delay/(500*time.Millisecond)), delay)
+		node.stoppedDuration.Store(int64(delay))
 		node.runSlots(16, delay)
 		knownissue.RequireReproduced(t, !node.GetState().IsStale)
+		node.runSlots(15*120, delay)
+		require.True(t, node.GetState().IsStale)
 		time.Sleep(2 * delay)
 	})
 }

@@ -18,6 +18,8 @@ const (
 	requestLifetime = time.Minute
 	// nonceTimeoutFactor times the stamp timeout passes before a nonce that no header covers is replaced.
 	nonceTimeoutFactor = 4
+	// A certified nonce confirms the wall clock for confirmationLifetime, in which 500 ppm are 0.45 s. Its renewal begins after confirmationInterval.
+	confirmationInterval, confirmationLifetime = time.Minute, 15 * time.Minute
 )
 
 // Config holds the dependencies of a Tracker.
@@ -26,7 +28,8 @@ type Config struct {
 	// Feed supplies the latest batch and the clocks.
 	Feed   *feed.Feed
 	Stamps *stamp.Pool
-	// IsClockSuspect, if set, reports that the wall clock may be slow. It is called concurrently and must not block.
+	// IsClockSuspect reports that the wall clock may be slow. It is called concurrently and must not block.
+	// If it is nil, the wall clock is trusted only while a certified nonce confirms it.
 	IsClockSuspect func(now protocol.Instant) bool
 	// IsClockSlow, if set, reports likewise that the peers' clocks show it to be slow. Their later replies may be forged, so only a certified nonce revokes that.
 	IsClockSlow func(now protocol.Instant) bool
@@ -42,7 +45,9 @@ type Tracker struct {
 	calibration atomic.Pointer[calibration]
 	// wasClockSlow is set from a report of IsClockSlow until a certified nonce confirms the wall clock.
 	wasClockSlow atomic.Bool
-	// proofMutex serializes the writers of provedAt and calibration.
+	// confirmation is the latest calibration that has confirmed the wall clock, or nil.
+	confirmation atomic.Pointer[calibration]
+	// proofMutex serializes the writers of provedAt, calibration and confirmation.
 	proofMutex sync.Mutex
 	// requestedUntil is the monotonic time until which a caller needs a proved age.
 	requestedUntil atomic.Int64
@@ -71,7 +76,8 @@ func (tracker *Tracker) GetState() State {
 		ages.Proved = min(ages.Proved, held.computeBatchAge(now, snapshot.Latest.Header.TimeUnixMillis, ages.Learned, ComputeClockAllowance(tracker.getParameters())))
 	}
 	state := ComputeState(tracker.getParameters(), ages)
-	state.NeedsProof = state.NeedsProof && snapshot.Latest != nil
+	isRenewalDue := !state.IsIdle && tracker.config.IsClockSuspect == nil && !tracker.isClockConfirmed(tracker.confirmation.Load(), now, confirmationInterval)
+	state.NeedsProof = (state.NeedsProof || isRenewalDue) && snapshot.Latest != nil
 	state.Batch = tracker.config.Feed.GetSnapshotBatch(snapshot)
 	return state
 }
@@ -81,7 +87,18 @@ func (tracker *Tracker) isClockTrusted(now protocol.Instant) bool {
 		tracker.wasClockSlow.Store(true)
 		return false
 	}
-	return !tracker.wasClockSlow.Load() && (tracker.config.IsClockSuspect == nil || !tracker.config.IsClockSuspect(now))
+	if tracker.wasClockSlow.Load() {
+		return false
+	}
+	if isSuspect := tracker.config.IsClockSuspect; isSuspect != nil {
+		return !isSuspect(now)
+	}
+	return tracker.isClockConfirmed(tracker.confirmation.Load(), now, confirmationLifetime)
+}
+
+// isClockConfirmed reports whether proof, which may be nil, is younger than maxAge and shows the wall clock of now to be slow by at most half the stale timeout.
+func (tracker *Tracker) isClockConfirmed(proof *calibration, now protocol.Instant, maxAge time.Duration) bool {
+	return proof != nil && measureElapsed(proof.drawnAt, now) < maxAge && proof.measureSince(now, now.GetUnixMillis()) <= ComputeStaleTimeout(tracker.getParameters())/2
 }
 
 // GetLastTimelyBatch returns the latest batch with which the node was current or idle. Later ones arrived steadily, but late.
@@ -184,8 +201,8 @@ func (tracker *Tracker) recordProof(drawnAt protocol.Instant, certifiedUnixMilli
 		tracker.provedAt.Store(&drawnAt)
 	}
 	// Certified time was at most certifiedUnixMillis at drawnAt, so the difference bounds how slow the wall clock is now.
-	now := tracker.config.Feed.ReadClock()
-	if (&calibration{drawnAt, certifiedUnixMillis}).measureSince(now, now.GetUnixMillis()) <= ComputeStaleTimeout(tracker.getParameters())/2 {
+	if proof := (&calibration{drawnAt, certifiedUnixMillis}); tracker.isClockConfirmed(proof, tracker.config.Feed.ReadClock(), confirmationLifetime) {
+		tracker.confirmation.Store(proof)
 		tracker.wasClockSlow.Store(false)
 	}
 	// The replacement at half the lifetime leaves the other half for a run of late nonces.

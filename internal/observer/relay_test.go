@@ -24,6 +24,19 @@ import (
 
 const rootsPath = "/v1/stamps/roots"
 
+// parseRoot returns false unless request is a valid one for rootsPath.
+func parseRoot(t *testing.T, request *http.Request) (root protocol.Hash, isRoot bool) {
+	if request.URL.Path != rootsPath {
+		return root, false
+	}
+	body, _ := io.ReadAll(request.Body)
+	parsed, err := document.ParseRootRequest(body)
+	if !assert.NoError(t, err) {
+		return root, false
+	}
+	return *parsed.Root, true
+}
+
 func TestPaddedPathsDoNotDenyChainedReceipts(t *testing.T) {
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 10_000, MaxTimeErrorMillis: 250, EpochLength: epochLength, SealLag: 2})
@@ -31,39 +44,47 @@ func TestPaddedPathsDoNotDenyChainedReceipts(t *testing.T) {
 	source := startSource(t, network, network.BuildChain(1, setTime))
 	const paddingCount = 5
 	paddedSent := make(chan struct{})
-	// Batch 2 covers the root at leaf 0, and the padded root at leaf 1.
+	var nonceRoot atomic.Pointer[protocol.Hash]
+	// Batch 2 covers the observer's own nonce. Batch 3 covers the client's root at leaf 0, and the padded root at leaf 1.
 	startStamping := func(leafIndex int) string {
 		return startFilter(t, source.URL, func(response http.ResponseWriter, request *http.Request) bool {
-			if request.URL.Path != rootsPath {
+			root, isRoot := parseRoot(t, request)
+			if !isRoot {
 				return false
 			}
-			body, _ := io.ReadAll(request.Body)
-			parsed, err := document.ParseRootRequest(body)
-			if !assert.NoError(t, err) {
-				return false
-			}
-			roots := []protocol.Hash{*parsed.Root, *parsed.Root}
+			nonceRoot.CompareAndSwap(nil, &root)
+			roots := []protocol.Hash{root, root}
 			for range paddingCount {
 				roots[1] = protocol.LeafRoot.HashLeaf(roots[1])
 			}
-			tree := protocol.NewStampsTree(roots)
-			certificate := network.BuildChain(2, func(header *protocol.Header) {
-				if setTime(header); header.Batch == 2 {
+			nonceTree, tree := protocol.NewStampsTree([]protocol.Hash{*nonceRoot.Load()}), protocol.NewStampsTree(roots)
+			chain := network.BuildChain(3, func(header *protocol.Header) {
+				setTime(header)
+				switch header.Batch {
+				case 2:
+					header.StampsRoot = nonceTree.GetRoot()
+				case 3:
 					header.StampsRoot = tree.GetRoot()
 				}
-			})[1]
+			})
+			if root == *nonceRoot.Load() {
+				_, _ = response.Write(document.Encode(document.NewRootInclusion(chain[1], protocol.PathChain{nonceTree.BuildPath(0)})))
+				return true
+			}
 			if leafIndex == 1 {
 				time.AfterFunc(300*time.Millisecond, func() { close(paddedSent) })
 			} else {
 				channels.WaitForSignal(request.Context(), paddedSent)
 			}
 			paths := append(slices.Repeat(protocol.PathChain{{TreeSize: 1}}, leafIndex*paddingCount), tree.BuildPath(leafIndex))
-			_, _ = response.Write(document.Encode(document.NewRootInclusion(certificate, paths)))
+			_, _ = response.Write(document.Encode(document.NewRootInclusion(chain[2], paths)))
 			return true
 		})
 	}
 	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startStamping(0), startStamping(1)))
-	running.waitForMetric(t, "laketon_observer_batch", 1, 1)
+	waitUntil(t, func(t *assert.CollectT) {
+		require.Contains(t, running.fetchAnswer(t, "/v1/status"), document.StateFollowing)
+	})
 	answer, err := running.StampRoot(t.Context(), protocol.Hash{1})
 	require.NoError(t, err)
 	require.Len(t, answer.Paths, 3)

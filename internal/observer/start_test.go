@@ -114,18 +114,44 @@ func TestObserverIsCatchingUpBehindStartingObserver(t *testing.T) {
 
 func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {
 	t.Parallel()
-	network, times := newNetwork(), []int64{time.Now().Add(-time.Hour).UnixMilli()}
+	network, times, stampsRoots := newNetwork(), []int64{time.Now().Add(-time.Hour).UnixMilli()}, make([]protocol.Hash, 1)
 	buildChain := func() []*protocol.LeaderCertificate {
-		return network.BuildChain(len(times), func(header *protocol.Header) { header.TimeUnixMillis = times[header.Batch-1] })
+		return network.BuildChain(len(times), func(header *protocol.Header) {
+			header.TimeUnixMillis, header.StampsRoot = times[header.Batch-1], stampsRoots[header.Batch-1]
+		})
 	}
-	source := startSource(t, network, buildChain())
-	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), source.URL))
+	// Each pass of the loop below covers the root of one waiting request, and sends it the certificate.
+	type rootRequest struct {
+		tree        *protocol.Tree
+		certificate chan *protocol.LeaderCertificate
+	}
+	source, requests := startSource(t, network, buildChain()), make(chan rootRequest)
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(response http.ResponseWriter, request *http.Request) bool {
+		root, isRoot := parseRoot(t, request)
+		if isRoot {
+			waiting := rootRequest{protocol.NewStampsTree([]protocol.Hash{root}), make(chan *protocol.LeaderCertificate, 1)}
+			select {
+			case requests <- waiting:
+				_, _ = response.Write(document.Encode(document.NewRootInclusion(<-waiting.certificate, protocol.PathChain{waiting.tree.BuildPath(0)})))
+			case <-time.After(time.Second):
+				sendUnavailable(response)
+			}
+		}
+		return isRoot
+	})))
 	running.waitForStall(t, 1)
 	require.Contains(t, running.fetchAnswer(t, "/v1/batches/9999?allow_stale=true"), "catching-up", "the source may lag")
 	for !strings.Contains(running.fetchAnswer(t, "/v1/batches/9999"), "batch-not-found") {
 		require.Less(t, len(times), epochLength)
-		times = append(times, time.Now().UnixMilli())
-		source.PublishCertificates(buildChain()[len(times)-1])
+		waiting := rootRequest{protocol.NewStampsTree(make([]protocol.Hash, 1)), make(chan *protocol.LeaderCertificate, 1)}
+		select {
+		case waiting = <-requests:
+		default:
+		}
+		times, stampsRoots = append(times, time.Now().UnixMilli()), append(stampsRoots, waiting.tree.GetRoot())
+		latest := buildChain()[len(times)-1]
+		source.PublishCertificates(latest)
+		waiting.certificate <- latest
 		time.Sleep(500 * time.Millisecond)
 	}
 	running.waitForStall(t, uint64(len(times)))

@@ -44,6 +44,8 @@ type ClockMonitor struct {
 	requestQuota *admission.Quota
 	// medianOriginUnixNanos is nil until a peer has replied.
 	medianOriginUnixNanos atomic.Pointer[int64]
+	// honestOriginUnixNanos is at least the origin of one honest member's sample. It is nil while all samples may be from faulty members.
+	honestOriginUnixNanos atomic.Pointer[int64]
 	// isOutvoted is set while so many clocks differ from this one by more than the time bound that the rest are no quorum.
 	isOutvoted atomic.Bool
 	// areSamplesOutdated is set while most peers reply too late for a sample, so that a step of their clocks would not show.
@@ -52,6 +54,8 @@ type ClockMonitor struct {
 	nextRequestAt, replyDeadline time.Duration
 	// stallCheckAt is when a lack of new batches causes a request, or 0. A delay may have begun together with a step of the peers' clocks.
 	stallCheckAt time.Duration
+	// hadLinkedQuorum is the result of hasLinkedQuorum in the voting loop's previous pass.
+	hadLinkedQuorum bool
 
 	mutex sync.Mutex
 	// suspectSince is when the offset passed the time bound, or 0 while it is within. Only the voting loop writes it.
@@ -62,7 +66,7 @@ type ClockMonitor struct {
 	missingSampleCount int
 	// isBurst is set if the latest request was meant for more than one peer.
 	isBurst bool
-	// awaited holds the peers that were asked, so that no peer can select itself for the sample.
+	// awaited holds the peers that were asked and have yielded no sample, so that no peer can select itself for the sample.
 	awaited []protocol.MemberID
 	samples map[protocol.MemberID]clockSample
 }
@@ -107,9 +111,47 @@ func (monitor *ClockMonitor) CheckClock(now consensus.Instant) (offset time.Dura
 }
 
 // IsClockSuspect implements freshness.Config.IsClockSuspect. A slow clock hides an equal lag of the batches.
-// Without a quorum of links, lying peers may supply most samples.
+// Lying peers may supply most samples, so more members than can be faulty must have confirmed the clock.
 func (monitor *ClockMonitor) IsClockSuspect(now consensus.Instant) bool {
-	return monitor.areSamplesOutdated.Load() || monitor.links.CountPeers()+1 < monitor.trust.GetLatestVerifier().QuorumSize || monitor.IsClockSlow(now)
+	honestOrigin := monitor.honestOriginUnixNanos.Load()
+	return monitor.areSamplesOutdated.Load() || !monitor.hasLinkedQuorum() || monitor.IsClockSlow(now) || honestOrigin == nil || *honestOrigin > monitor.getMaxConfirmingOrigin(now)
+}
+
+func (monitor *ClockMonitor) hasLinkedQuorum() bool {
+	return monitor.links.CountPeers()+1 >= monitor.trust.GetLatestVerifier().QuorumSize
+}
+
+// getMaxConfirmingOrigin returns the highest originUnixNanos of a sample that does not show the wall clock of now to be slow.
+func (monitor *ClockMonitor) getMaxConfirmingOrigin(now consensus.Instant) int64 {
+	return now.UnixNanos - int64(now.Monotonic) + int64(freshness.ComputeClockAllowance(monitor.trust.GetLatestVerifier().MemberSet.Parameters))
+}
+
+// updateHonestOrigin counts only the latest member set. The caller holds the mutex.
+func (monitor *ClockMonitor) updateHonestOrigin() {
+	verifier, origins := monitor.trust.GetLatestVerifier(), make([]int64, 0, len(monitor.samples))
+	for id, sample := range monitor.samples {
+		if verifier.MemberSet.FindMember(id) != nil {
+			origins = append(origins, sample.originUnixNanos)
+		}
+	}
+	slices.Sort(origins)
+	var honestOrigin *int64
+	if faultLimit := protocol.ComputeFaultLimit(verifier.GetMemberCount()); len(origins) > faultLimit {
+		honestOrigin = new(origins[faultLimit])
+	}
+	monitor.honestOriginUnixNanos.Store(honestOrigin)
+}
+
+// lacksConfirmations reports whether too few samples of the last half lifetime confirm the clock. So their
+// replacements arrive before the older ones expire. The caller holds the mutex.
+func (monitor *ClockMonitor) lacksConfirmations(now consensus.Instant) bool {
+	verifier, maxOrigin, confirmationCount := monitor.trust.GetLatestVerifier(), monitor.getMaxConfirmingOrigin(now), 0
+	for _, sample := range monitor.samples {
+		if sample.originUnixNanos <= maxOrigin && now.Monotonic-sample.takenAt <= clockSampleLifetime/2*verifier.MemberSet.Parameters.GetPeriod() {
+			confirmationCount++
+		}
+	}
+	return confirmationCount < min(protocol.ComputeFaultLimit(verifier.GetMemberCount())+clockBurstSize, monitor.links.CountPeers())
 }
 
 // IsClockSlow implements freshness.Config.IsClockSlow.
@@ -118,9 +160,16 @@ func (monitor *ClockMonitor) IsClockSlow(now consensus.Instant) bool {
 }
 
 // expireRequest runs at replyDeadline. One late peer causes a burst, and a burst with mostly late peers outdates the samples.
+// A peer that is late in a burst loses its earlier sample, because both of this node's clocks may have stopped since.
 func (monitor *ClockMonitor) expireRequest(now time.Duration) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
+	if monitor.isBurst && len(monitor.awaited) > 0 {
+		for _, id := range monitor.awaited {
+			delete(monitor.samples, id)
+		}
+		monitor.updateHonestOrigin()
+	}
 	switch monitor.replyDeadline = 0; {
 	case monitor.missingSampleCount <= 0:
 	case monitor.isBurst:
@@ -135,6 +184,11 @@ func (monitor *ClockMonitor) FollowActions(now consensus.Instant, actions *conse
 	if monitor.replyDeadline != 0 && now.Monotonic > monitor.replyDeadline {
 		monitor.expireRequest(now.Monotonic)
 	}
+	hasLinkedQuorum := monitor.hasLinkedQuorum()
+	if hasLinkedQuorum && !monitor.hadLinkedQuorum && monitor.honestOriginUnixNanos.Load() == nil {
+		monitor.nextRequestAt = now.Monotonic
+	}
+	monitor.hadLinkedQuorum = hasLinkedQuorum
 	isSuspect := monitor.getOffset(now).Abs() > monitor.getTimeBound()
 	if isSuspect != (monitor.suspectSince != 0) {
 		monitor.mutex.Lock()
@@ -165,9 +219,11 @@ func (monitor *ClockMonitor) FollowActions(now consensus.Instant, actions *conse
 	maps.DeleteFunc(monitor.samples, func(_ protocol.MemberID, sample clockSample) bool {
 		return now.Monotonic-sample.takenAt > clockSampleLifetime*period
 	})
-	lacksSamples := monitor.missingSampleCount > 0 || monitor.areSamplesOutdated.Load() || len(monitor.samples) < min(clockBurstSize, monitor.links.CountPeers())
+	monitor.updateHonestOrigin()
+	lacksSamples := monitor.missingSampleCount > 0 || monitor.areSamplesOutdated.Load() || monitor.lacksConfirmations(now)
+	lacksHonestSample := hasLinkedQuorum && monitor.honestOriginUnixNanos.Load() == nil && !monitor.areSamplesOutdated.Load()
 	requestCount := 1
-	if isSuspect && !monitor.isOutvoted.Load() {
+	if isSuspect && !monitor.isOutvoted.Load() || lacksHonestSample {
 		requestCount = protocol.MaxMemberCount
 	} else if lacksSamples || monitor.getOffset(now).Abs().Milliseconds() > int64(parameters.MaxTimeErrorMillis/4) {
 		requestCount = clockBurstSize
@@ -192,13 +248,10 @@ func (monitor *ClockMonitor) recordSample(from protocol.MemberID, reply *wire.Cl
 	instant := monitor.clock.ReadInstant()
 	now := instant.Monotonic
 	index, roundTrip := slices.Index(monitor.awaited, from), now-monitor.requestedAt
-	if index < 0 || reply.Nonce != monitor.nonce {
+	if index < 0 || reply.Nonce != monitor.nonce || roundTrip > maxClockRoundTrip {
 		return
 	}
 	monitor.awaited = slices.Delete(monitor.awaited, index, index+1)
-	if roundTrip > maxClockRoundTrip {
-		return
-	}
 	monitor.samples[from] = clockSample{originUnixNanos: reply.UnixNanos - int64(now-roundTrip/2), takenAt: now, roundTrip: roundTrip}
 	origins := make([]int64, 0, len(monitor.samples))
 	ownOrigin, verifier, distantCount := time.Unix(0, instant.UnixNanos-int64(now)), monitor.trust.GetLatestVerifier(), 0
@@ -212,6 +265,7 @@ func (monitor *ClockMonitor) recordSample(from protocol.MemberID, reply *wire.Cl
 	monitor.isOutvoted.Store(monitor.suspectSince != 0 && distantCount > verifier.GetMemberCount()-verifier.QuorumSize)
 	slices.Sort(origins)
 	monitor.medianOriginUnixNanos.Store(new(origins[len(origins)/2]))
+	monitor.updateHonestOrigin()
 	if monitor.missingSampleCount--; monitor.missingSampleCount == 0 {
 		monitor.areSamplesOutdated.Store(false)
 	}
