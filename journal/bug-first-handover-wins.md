@@ -25,6 +25,13 @@ An earlier note rejected the second rule, because `f` liars and one misled node 
 | By reading, a leaked key's digest could count in the set that retired it. | Its key was checked before it waited in a queue. | A digest for a later set is dropped on arrival. | `node.EmptyNodeFetchesHandoverBeforeItsFirstLink` |
 | 300 anonymous queries a second at each honest port let the forgers win 4 of 5 starts. | A declined query was not repeated. | It is repeated after a random delay of up to 100 ms, once there is a new handover to confirm: 0 of 8 starts. With a fixed 100 ms they still won 6 of 9, probably because that stayed out of phase with the port's tokens. Repeating always would delay by 10 s every first start behind proxies that accept and close. | `node.EmptyNodeRepeatsDeclinedQuery` |
 
+**A flood still decided.** The repeats ended after 10 s, began only with a new handover, and stopped once the forgers' answers outnumbered the declines. Forgers that withheld every handover then linked first.
+A port now answers a query for one handover's certificate without a rate limit: about 600 bytes, and no lock of the manager. The node compares each port whose pages it lacks by a binary search.
+A contradicting certificate ends the start, and one that it lacks holds the start until a page gets through. That also covers the pages after the first 10 s.
+A liar cannot hold a start with a real certificate that it alone has collected, because the voters complete the handover from their stored set.
+Tests: `node.FloodedPortRefutesForgedHandover`, `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover`, `transport.OnlyReadOnlyHandoverRequestsHaveNoRateLimit`, `members.ComparisonWithDecliningSourceFindsEachDifference`, `members.StoredCandidateCompletesWithheldHandover`.
+The cost: a flood delays a node that has missed a handover, which has no API until it holds all of them. If every honest copy of a named set [is lost](bug-lost-named-set-stops-batches.md), a liar with its certificate can hold a start too; the log names its address.
+
 **Rejected (reasoned, not built).**
 
 | Option | Why not |
@@ -37,7 +44,7 @@ An earlier note rejected the second rule, because `f` liars and one misled node 
 | After a vote in a forged set, skip the logged certificates of unknown sets | The forgers chose that vote's set number and round, and the signer signs nothing below them. The operator has to replace `member.set` anyway, and a new vote log is safe then. |
 
 **What remains.** A node that reaches only the forgers has the inputs of an honest network with their history: `node.KnownIssueIsolatedNodeTrustsForgedHandover`, `consensus.KnownIssueEmptyMachineVotesInRetiredSet`, `consensus.KnownIssueVoteInForgedSetBlocksRestoration`.
-A node that ran on behind a partition, and the pages after the first 10 s, get only the second rule. So does one whose queries a flood suppresses for 10 s, or while no source has a new handover. A standby gets the second [from its lease holder](bug-standby-serves-disputed-history.md).
+A flood that keeps TCP connections from forming is such an isolation. A node that ran on behind a partition gets only the second rule. A standby gets the second [from its lease holder](bug-standby-serves-disputed-history.md).
 
 **Tests.** `node.EmptyNodeFetchesHandoverBeforeItsFirstLink`, `node.EmptyNodeDoesNotStartOnConflictingHandovers` and `node.NodeWithForgedHandoverToAuthenticSetServesNoCertificate` fail without the rules.
 `members.OnlyOverAThirdOfLatestSetRefuteHandovers` guards the threshold.

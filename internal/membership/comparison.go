@@ -49,8 +49,13 @@ func (m *Manager) AnswerHandoverRequest(callerHost string, request *wire.Handove
 	if request.SenderSetNumber > m.verifier.MemberSet.Number {
 		m.directory.addOffer(addressOffer{callerHost, request.SenderPort})
 	}
-	number := min(request.MaxNumber, m.verifier.MemberSet.Number)
-	if handover := m.config.Trust.GetHandover(number); handover != nil {
+	return BuildHandoverResponse(m.config.Trust, request.MaxNumber)
+}
+
+// BuildHandoverResponse returns the certificate of the latest handover whose number is at most maxNumber, or nil.
+func BuildHandoverResponse(trust *protocol.TrustStore, maxNumber uint32) *wire.HandoverResponse {
+	number := min(maxNumber, trust.GetLatestVerifier().MemberSet.Number)
+	if handover := trust.GetHandover(number); handover != nil {
 		return &wire.HandoverResponse{Number: number, Certificate: handover.Certificate}
 	}
 	return nil

@@ -129,6 +129,74 @@ func TestEmptyNodeRepeatsDeclinedQuery(t *testing.T) {
 	require.ErrorIs(t, node.Run(ctx, cluster.Members[0].Config, cluster.Members[0].Environment), protocol.ErrConflictingHandover)
 }
 
+// serveFloodedPort answers like a member with the given handover whose common rate limit is exhausted until isFloodOver is set. It counts the declined queries.
+func serveFloodedPort(t *testing.T, cluster *nodetest.Cluster, index int, handover *protocol.Handover, isFloodOver *atomic.Bool) (declinedCount *atomic.Int32) {
+	t.Helper()
+	declinedCount = new(atomic.Int32)
+	serveQueries(t, cluster, index, func(_ string, encoded []byte) []byte {
+		decoded, _ := wire.DecodeQuery(encoded)
+		if request, isHandoverRequest := decoded.(*wire.HandoverRequest); isHandoverRequest && request.IsReadOnly() {
+			return codec.Encode(&wire.HandoverResponse{Number: 1, Certificate: handover.Certificate})
+		}
+		if isFloodOver.Load() {
+			return codec.Encode(&wire.Directory{Handovers: []protocol.Handover{*handover}})
+		}
+		declinedCount.Add(1)
+		return nil
+	})
+	return declinedCount
+}
+
+func TestFloodedPortRefutesForgedHandover(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	forged := buildRotationHandover(t, cluster, 1, 1, 2, 3)
+	serveHandovers(t, cluster, 1, 0, *forged)
+	serveHandovers(t, cluster, 2, 0, *forged)
+	serveFloodedPort(t, cluster, 3, buildRotationHandover(t, cluster, 0, 1, 2, 3), new(atomic.Bool))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.ErrorIs(t, node.Run(ctx, cluster.Members[0].Config, cluster.Members[0].Environment), protocol.ErrConflictingHandover)
+}
+
+func TestEmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	var isFloodOver, hasOpenedLinks atomic.Bool
+	serveHandovers(t, cluster, 1, 0)
+	serveHandovers(t, cluster, 2, 0)
+	declinedCount := serveFloodedPort(t, cluster, 3, buildRotationHandover(t, cluster, 0, 1, 2, 3), &isFloodOver)
+	cluster.Members[0].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
+		hasOpenedLinks.Store(true)
+		return transport.NewMesh(configuration)
+	}
+	for range 2 {
+		cluster.StartMember(0)
+		declinedCount.Store(0)
+		require.Eventually(t, func() bool { return declinedCount.Load() >= 3 }, 20*time.Second, 10*time.Millisecond)
+		require.False(t, hasOpenedLinks.Load())
+		cluster.StopMember(0)
+	}
+	cluster.StartMember(0)
+	isFloodOver.Store(true)
+	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
+	require.NoError(t, cluster.Members[0].Client.FetchHandovers(t.Context()))
+	require.NotNil(t, cluster.Trust.GetHandover(1))
+}
+
+func TestInvalidHandoverCertificateDoesNotPreventStart(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	unsigned, ordinary := buildRotationHandover(t, cluster, 0, 1, 2, 3), buildRotationHandover(t, cluster, 0, 1, 2, 3)
+	unsigned.Certificate.Header.TimeUnixMillis++
+	ordinary.Certificate.Header.NextMemberSetHash = ordinary.Certificate.Header.MemberSetHash
+	ordinary.Certificate = *cluster.CertifyHeader(&ordinary.Certificate.Header)
+	serveFloodedPort(t, cluster, 1, unsigned, new(atomic.Bool))
+	serveFloodedPort(t, cluster, 2, ordinary, new(atomic.Bool))
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
+}
+
 // The node gets no old batches, as from peers that have pruned them, so its back-fill cannot find the authentic handover.
 func TestNodeWithForgedHandoverToAuthenticSetServesNoCertificate(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -49,7 +50,16 @@ func (n *node) fetchMissedHandovers(ctx context.Context) error {
 		len(latest) > 0 && n.environment.ReadWallClock().Sub(time.UnixMilli(latest[0].Header.TimeUnixMillis)).Abs() <= maxTrustedHeadAge {
 		return err
 	}
-	return n.services.membership.FetchHandovers(ctx)
+	return fetchHandovers(ctx, n.services.membership)
+}
+
+// fetchHandovers returns errStopped if ctx has ended the fetch.
+func fetchHandovers(ctx context.Context, service *members.Service) error {
+	err := service.FetchHandovers(ctx)
+	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		return errStopped
+	}
+	return err
 }
 
 // checkStoredNetwork precedes the first write. A node that waits for its admission would otherwise replace the handovers of another network.

@@ -110,16 +110,21 @@ func newQueryServer(networkID [32]byte, answer QueryHandler, handleUpload func([
 	}
 }
 
+// selectLimiter returns nil for a request without a limit.
 func (s *queryServer) selectLimiter(request []byte) *fairshare.RateLimiter {
 	decoded, _ := wire.DecodeQuery(request) // Any other request has the common limit.
-	switch decoded.(type) {
+	switch decoded := decoded.(type) {
 	case *wire.NodesRequest:
 		return s.nodesLimiter
 	case *wire.ClaimsRequest:
 		return s.claimsLimiter
-	default:
-		return s.limiter
+	case *wire.HandoverRequest:
+		// Its response, one certificate, costs about as much as a refusal. A limit would let a flood hide a handover from a starting node.
+		if decoded.IsReadOnly() {
+			return nil
+		}
 	}
+	return s.limiter
 }
 
 func (s *queryServer) answerQuery(connection net.Conn, body []byte) error {
@@ -134,7 +139,7 @@ func (s *queryServer) answerQuery(connection net.Conn, body []byte) error {
 		limiter = s.selectLimiter(request[1 : 1+request[0]])
 	}
 	switch {
-	case !limiter.AdmitRequest(caller) || connection.SetDeadline(time.Now().Add(queryTimeout)) != nil:
+	case limiter != nil && !limiter.AdmitRequest(caller) || connection.SetDeadline(time.Now().Add(queryTimeout)) != nil:
 	case isUpload:
 		s.readUpload(connection, binary.BigEndian.Uint32(request[1:]))
 	case s.answer != nil:

@@ -124,3 +124,17 @@ func TestNodesRequestsHaveTheirOwnRateLimit(t *testing.T) {
 		require.Equal(t, request, actual)
 	}
 }
+
+func TestOnlyReadOnlyHandoverRequestsHaveNoRateLimit(t *testing.T) {
+	listener := listenOnLoopback(t)
+	go ServeQueries(t.Context(), listener, descriptors.MaxAnonymousCount, [32]byte{}, func(_ string, request []byte) []byte { return request })
+	isAnswered := func(request wire.HandoverRequest) bool {
+		response, err := SendQuery(t.Context(), listener.Addr().String(), [32]byte{}, codec.Encode(&request))
+		require.NoError(t, err)
+		return len(response) > 0
+	}
+	waitUntil(t, func() bool { return !isAnswered(wire.HandoverRequest{SenderSetNumber: 1}) })
+	for range 100 {
+		require.True(t, isAnswered(wire.HandoverRequest{MaxNumber: 1}))
+	}
+}

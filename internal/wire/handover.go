@@ -33,6 +33,9 @@ func (m *HandoverRequest) Transcode(c *codec.Codec) {
 	c.Uint16(&m.SenderPort)
 }
 
+// IsReadOnly reports whether the request claims no handover, so that it changes no state of its receiver.
+func (m *HandoverRequest) IsReadOnly() bool { return m.SenderSetNumber == 0 }
+
 // HandoverResponse holds the certificate of the handover to the member set with Number.
 type HandoverResponse struct {
 	Number      uint32

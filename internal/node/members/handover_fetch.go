@@ -1,16 +1,21 @@
 package members
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -21,11 +26,16 @@ import (
 const (
 	// fetchSourceCount is the number of members that FetchHandovers asks. If a third lie, all of them do with a probability of 2e-8.
 	fetchSourceCount = 16
-	// A source has fetchPageTimeout for each page. After fetchTimeout, the running node fetches the remaining pages from any peer.
+	// A source has fetchPageTimeout for each page. After fetchTimeout, the sources that have not supplied all pages are compared by certificate.
 	fetchPageTimeout, fetchTimeout = 2 * time.Second, 10 * time.Second
 	// maxFetchDelay bounds the random delay between two queries to a source. A fixed one can stay out of phase with an exhausted rate limit.
 	maxFetchDelay = 100 * time.Millisecond
+	// maxRefetchDelay is that bound while a certified handover is missing.
+	maxRefetchDelay = 500 * time.Millisecond
 )
+
+// errHandoverMissing means that a source has supplied the valid certificate of a handover, but none has supplied its member set.
+var errHandoverMissing = errors.New("no peer has supplied a certified handover")
 
 // handoverSource is a peer port that has supplied the handovers up to setNumber.
 type handoverSource struct {
@@ -35,15 +45,33 @@ type handoverSource struct {
 	page *wire.Directory
 	// hasDeclined means that the port has closed the latest query's connection without a response, as it does beyond its rate limit.
 	hasDeclined bool
+	// isIncomplete means that the port has declined a query, or sent or announced part of its pages, since it last supplied a final one.
+	isIncomplete bool
+	// isSlow is set once a page has arrived in part. Later ones have the transport's timeout instead of fetchPageTimeout.
+	isSlow bool
 }
 
 // FetchHandovers asks several peer ports for the handovers that this node lacks, and waits for all of them. If two supply valid
-// handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. It precedes RunManager and every link.
+// handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. While one is certified but missing, it asks again until ctx ends.
+// It precedes RunManager and every link.
 func (service *Service) FetchHandovers(ctx context.Context) error {
 	defer service.lockManager()()
 	sources := sampleSources(service.manager, service.trust)
-	if err := service.trust.AddAtomically(func(staged *protocol.TrustStore) error { return fetchPages(ctx, staged, slices.Clone(sources)) }); err != nil {
+	err := service.trust.AddAtomically(func(staged *protocol.TrustStore) error {
+		warnings := rate.Sometimes{Interval: fetchTimeout}
+		for {
+			err := fetchAndCompare(ctx, staged, sources, service.manager.ListCandidates())
+			if !errors.Is(err, errHandoverMissing) {
+				return cmp.Or(err, ctx.Err())
+			}
+			warnings.Do(func() { service.logger.Warn("this node starts once it has every handover", "error", err) })
+			channels.WaitForDelay(ctx, rand.N(maxRefetchDelay))
+		}
+	})
+	if errors.Is(err, protocol.ErrConflictingHandover) {
 		return fmt.Errorf("%w; one of the two is forged with retired keys, so this node does not start: run `laketon import` with only nodes that you trust, then start it again", err)
+	} else if err != nil {
+		return err
 	}
 	service.manager.SetHead(service.clock.ReadInstant(), nil)
 	for _, source := range sources {
@@ -59,6 +87,71 @@ func sampleSources(manager *membership.Manager, trust *protocol.TrustStore) (sou
 		sources = append(sources, &handoverSource{address: address, setNumber: trust.GetLatestVerifier().MemberSet.Number})
 	}
 	return sources
+}
+
+// fetchAndCompare adds the valid handovers of sources to trust, and compares the result with the sources whose pages it lacks.
+// The error is [protocol.ErrConflictingHandover] or errHandoverMissing.
+func fetchAndCompare(ctx context.Context, trust *protocol.TrustStore, sources []*handoverSource, candidates []consensus.Candidate) error {
+	if err := fetchPages(ctx, trust, slices.Clone(sources)); err != nil {
+		return err
+	}
+	differences := make([]*wire.HandoverResponse, len(sources))
+	var queries sync.WaitGroup
+	for index, source := range sources {
+		if source.isIncomplete {
+			queries.Go(func() { differences[index] = source.findFirstDifference(ctx, trust) })
+		}
+	}
+	queries.Wait()
+	var missingErr error
+	for index, difference := range differences {
+		if difference == nil {
+			continue
+		}
+		if isOtherHandover(trust.GetHandover(difference.Number), &difference.Certificate) {
+			return fmt.Errorf("the peer at %s contradicts another: %w: memberSetNumber=%d", sources[index].address, protocol.ErrConflictingHandover, difference.Number)
+		}
+		missingErr = fmt.Errorf("%w: the peer at %s has the certificate for memberSetNumber=%d", errHandoverMissing, sources[index].address, difference.Number)
+		// A faulty collector may be the only holder of a certificate. The members that voted for it hold its set, so it cannot keep them from starting.
+		for _, candidate := range candidates {
+			if next := candidate.Verifier; next.MemberSet.Number == difference.Number && next.MemberSetHash == difference.Certificate.Header.NextMemberSetHash {
+				trust.AddVerifiedHandover(&difference.Certificate, next)
+			}
+		}
+	}
+	return missingErr
+}
+
+// isOtherHandover is false if held is nil.
+func isOtherHandover(held *protocol.Handover, certificate *protocol.LeaderCertificate) bool {
+	return held != nil && held.Certificate.Header.ComputeHash() != certificate.Header.ComputeHash()
+}
+
+// findFirstDifference returns the source's first handover certificate that trust lacks, if that is valid, or nil. Its queries have no rate limit.
+func (source *handoverSource) findFirstDifference(ctx context.Context, trust *protocol.TrustStore) (difference *wire.HandoverResponse) {
+	latest := trust.GetLatestVerifier()
+	// The last call that returns true is that of the resulting index.
+	sort.Search(int(latest.MemberSet.Number+1-source.setNumber), func(index int) bool {
+		ctx, cancel := context.WithTimeout(ctx, fetchPageTimeout)
+		defer cancel()
+		number, response := source.setNumber+1+uint32(index), new(wire.HandoverResponse)
+		encoded, err := transport.SendQuery(ctx, source.address, latest.NetworkID, codec.Encode(&wire.HandoverRequest{MaxNumber: number}))
+		if err != nil || codec.Decode(encoded, response) != nil || response.Number != number {
+			response = nil
+		} else if held := trust.GetHandover(number); held != nil && !isOtherHandover(held, &response.Certificate) {
+			return false
+		}
+		difference = response
+		return true
+	})
+	if difference == nil {
+		return nil
+	}
+	if retired := trust.GetVerifier(difference.Number - 1); difference.Certificate.Header.MemberSetHash != retired.MemberSetHash ||
+		!retired.IsHandover(&difference.Certificate.Header) || retired.VerifyCertificate(&difference.Certificate) != nil {
+		return nil
+	}
+	return difference
 }
 
 // fetchPages adds the valid handovers of sources to trust. It fails only on a conflict.
@@ -79,11 +172,11 @@ func fetchPages(ctx context.Context, trust *protocol.TrustStore, sources []*hand
 			case errors.Is(err, protocol.ErrConflictingHandover):
 				return fmt.Errorf("the peer at %s contradicts another: %w", source.address, err)
 			case hasMore:
-				remaining = append(remaining, source)
+				remaining, source.isIncomplete = append(remaining, source), true
 			case source.hasDeclined:
-				declining = append(declining, source)
+				declining, source.isIncomplete = append(declining, source), true
 			case source.page != nil:
-				completeCount++
+				completeCount, source.isIncomplete = completeCount+1, false
 			}
 		}
 		if sources = remaining; trust.GetLatestVerifier() != known && len(declining) >= completeCount {
@@ -94,9 +187,15 @@ func fetchPages(ctx context.Context, trust *protocol.TrustStore, sources []*hand
 }
 
 func (source *handoverSource) queryPage(ctx context.Context, networkID protocol.Hash) {
-	ctx, cancel := context.WithTimeout(ctx, fetchPageTimeout)
-	defer cancel()
+	if !source.isSlow {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, fetchPageTimeout)
+		defer cancel()
+	}
 	encoded, err := transport.SendQuery(ctx, source.address, networkID, codec.Encode(&wire.DirectoryRequest{SetNumber: source.setNumber}))
+	if err != nil && len(encoded) > 0 {
+		source.isSlow, source.isIncomplete = true, true
+	}
 	source.hasDeclined = err == nil && len(encoded) == 0 || errors.Is(err, syscall.ECONNRESET)
 	if source.page = new(wire.Directory); err != nil || codec.Decode(encoded, source.page) != nil {
 		source.page = nil
@@ -109,12 +208,13 @@ func (source *handoverSource) addPage(trust *protocol.TrustStore) (hasMore bool,
 		return false, nil
 	}
 	var added []*protocol.Handover
+	number := source.setNumber
 	for _, handover := range source.page.Handovers {
-		if source.setNumber++; handover.Update.Number != source.setNumber {
+		if number++; handover.Update.Number != number {
 			source.page = nil
 			return false, nil
 		}
-		if held := trust.GetHandover(source.setNumber); held == nil || held.Certificate.Header.ComputeHash() != handover.Certificate.Header.ComputeHash() {
+		if held := trust.GetHandover(number); held == nil || isOtherHandover(held, &handover.Certificate) {
 			added = append(added, new(handover)) // The copy does not retain the page.
 		}
 	}
@@ -122,5 +222,6 @@ func (source *handoverSource) addPage(trust *protocol.TrustStore) (hasMore bool,
 		source.page = nil
 		return false, err
 	}
+	source.setNumber = number
 	return source.page.HasMore && len(source.page.Handovers) > 0, nil
 }

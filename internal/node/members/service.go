@@ -440,9 +440,15 @@ func (service *Service) AnswerQuery(callerHost string, request codec.Value) []by
 			return codec.Encode(service.manager.BuildDirectory(request))
 		}
 	case *wire.HandoverRequest:
-		defer service.lockManager()()
-		channels.SendSignal(service.events.Wake)
-		if response := service.manager.AnswerHandoverRequest(callerHost, request); response != nil {
+		var response *wire.HandoverResponse
+		if request.IsReadOnly() {
+			response = membership.BuildHandoverResponse(service.trust, request.MaxNumber)
+		} else {
+			defer service.lockManager()()
+			channels.SendSignal(service.events.Wake)
+			response = service.manager.AnswerHandoverRequest(callerHost, request)
+		}
+		if response != nil {
 			return codec.Encode(response)
 		}
 	case *wire.ApplicantRequest:
