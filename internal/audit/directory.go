@@ -146,7 +146,8 @@ func (directory *Directory) PrepareExport(ctx context.Context, request document.
 	}
 	lastBatch := history.getLastFile().LastBatch
 	request.ToBatch = cmp.Or(request.ToBatch, min(request.CheckpointBatch, lastBatch), lastBatch)
-	export, err := PrepareExport(ctx, Source{History: history, Handovers: directory.handovers, Evidence: directory.evidence}, request)
+	source := Source{History: history, Handovers: directory.handovers, Evidence: directory.evidence, tail: batchRange{lastBatch, history.latestBatch}}
+	export, err := PrepareExport(ctx, source, request)
 	if err == nil && isExtended && (export.path != nil || export.reported.last == history.latestBatch) {
 		export.extension = directory.extension
 	}

@@ -12,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/lab/samples"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -74,6 +75,28 @@ func TestDirectoryOfBundles(t *testing.T) {
 			extent, err := audit.ReadExtent(bytes.NewReader(bundle))
 			require.NoError(t, err)
 			require.NoError(t, extent.CheckRequest(request))
+		}
+	})
+
+	// An export for a network with gateways has such a tail after a run of void batches.
+	t.Run("KeepsConsecutiveTailOfLastBundle", func(t *testing.T) {
+		const lastBatch, tailEnd = 200, 300
+		gatewaySource := source
+		gatewaySource.Parameters = protocol.Parameters{SealLag: 49, MaxBatchMiB: 1}
+		for _, firstBatch := range []uint64{1, 101} {
+			for _, checkpointBatch := range []uint64{tailEnd, 700} {
+				request, path := document.ExportRequest{FromBatch: firstBatch, ToBatch: lastBatch, CheckpointBatch: checkpointBatch}, t.TempDir()
+				expected := audit.ExportBundle(t, gatewaySource, request)
+				require.NoError(t, os.WriteFile(filepath.Join(path, "last.bundle"), expected, 0o600))
+				joined, err := exportDirectory(t, path, document.ExportRequest{})
+				require.NoError(t, err)
+				for _, pinnedBatch := range []uint64{lastBatch + 20, tailEnd, checkpointBatch} {
+					report, err := audit.VerifyFromGenesis(t, history.Trust, joined, audit.PinCheckpoint(history.Chain[pinnedBatch-1]))
+					require.NoError(t, err, "request=%s pinnedBatch=%d", document.Encode(request), pinnedBatch)
+					assert.Equal(t, audit.ByCheckpoint, report.BatchesAuthenticatedBy)
+				}
+				require.True(t, bytes.Equal(expected, joined), "request=%s", document.Encode(request))
+			}
 		}
 	})
 

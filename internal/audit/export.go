@@ -42,6 +42,8 @@ type Source struct {
 	GenesisSetHash protocol.Hash
 	// Parameters are those of the latest member set, or zero if they are unknown.
 	Parameters protocol.Parameters
+	// tail is the consecutive certificates that end a joined bundle, from its last reported batch on. An export that reports on that batch keeps them.
+	tail batchRange
 }
 
 // batchRange is the batches from first to last, inclusive.
@@ -95,6 +97,9 @@ func PrepareExport(ctx context.Context, source Source, request document.ExportRe
 			ErrInvalidRange, manifest.FirstBatch, manifest.LastBatch, checkpointBatch, latest)
 	}
 	export := &Export{source: source, manifest: manifest, reported: batchRange{manifest.FirstBatch, min(latest, manifest.LastBatch+protocol.MaxSealLag)}}
+	if manifest.LastBatch >= source.tail.first {
+		export.reported.last = max(export.reported.last, min(source.tail.last, checkpointBatch))
+	}
 	export.includeEntryProofs(checkpointBatch)
 	if err := export.linkCheckpoint(ctx, checkpointBatch, request.CheckpointBatch != 0); err != nil {
 		return nil, err
