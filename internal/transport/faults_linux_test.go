@@ -141,6 +141,21 @@ func TestRelinkAfterPartitionClosesBusyLink(t *testing.T) {
 	}
 }
 
+// A cut that has long healed must not delay the successor of the process.
+func TestUnreachableProcessIsReportedForLimitedTime(t *testing.T) {
+	t.Parallel()
+	var now atomic.Int64
+	configs := createConfigs(t, 2)
+	configs[1].ReadClock = func() time.Duration { return time.Duration(now.Load()) }
+	links := startLinkedNodes(t, configs)[1].getLinks(0)
+	links[0].peer.unreachable.Store(&unreachableProcess{processID: 7, closedAt: time.Second})
+	for age, expectedID := range map[time.Duration]uint64{0: 7, wire.UnreachableReportDuration - 1: 7, wire.UnreachableReportDuration: 0} {
+		now.Store(int64(time.Second + age))
+		path, _ := describePath(links)
+		require.Equal(t, expectedID, path.Links.UnreachableID, "age=%s", age)
+	}
+}
+
 // The connection loses every packet while the peer's host stays reachable, as in an MTU black hole.
 func TestLeaveRepairOfReachableLinkToTCP(t *testing.T) {
 	t.Parallel()

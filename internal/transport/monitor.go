@@ -136,7 +136,7 @@ func (l *link) testReachability(timeout time.Duration) {
 		_ = connection.Close()
 	}
 	if channels.WaitForDelay(l.mesh.lifetime, time.Until(deadline)) && err != nil && l.socket.readTCPState().silence >= timeout {
-		l.peer.unreachableID.Store(max(l.InstanceID, 1))
+		l.peer.unreachable.Store(&unreachableProcess{max(l.InstanceID, 1), l.mesh.config.ReadClock()})
 		l.abortConnection()
 	}
 }

@@ -55,8 +55,7 @@ type peerState struct {
 	// deniedUntil delays the next dial likewise, after the peer has said that this member is expelled or has another protocol.
 	deniedUntil atomic.Int64
 	resolution  atomic.Pointer[resolution]
-	// unreachableID is that of wire.LinkSet.
-	unreachableID atomic.Uint64
+	unreachable atomic.Pointer[unreachableProcess]
 
 	// Mesh.mutex guards changes to the fields of this group.
 	entries      atomicSlice[Peer]
@@ -67,6 +66,12 @@ type peerState struct {
 	reportMutex   sync.Mutex
 	reportedState linkState
 	reportedPath  wire.Path
+}
+
+// unreachableProcess is the latest process of a peer whose link was closed because its host had stopped responding.
+type unreachableProcess struct {
+	processID uint64
+	closedAt  time.Duration
 }
 
 // linkState is what the Handler is told of a peer. hello identifies the link of the process that was linked first.
@@ -96,7 +101,9 @@ func describePath(links []*link) (path wire.Path, isBlocked bool) {
 	path = wire.Path{HasDatagrams: true}
 	for index, l := range links {
 		path.Links.ProcessIDs[index], path.Links.IdentityKeys[index], path.Links.OwnID = max(l.InstanceID, 1), l.identityKey, max(l.mesh.instanceID, 1)
-		path.Links.UnreachableID = l.peer.unreachableID.Load()
+		if process := l.peer.unreachable.Load(); process != nil && l.mesh.config.ReadClock() < process.closedAt+wire.UnreachableReportDuration {
+			path.Links.UnreachableID = process.processID
+		}
 		roundTrip, isLinkBlocked := l.path.getMeasurements()
 		path.RoundTrip = max(path.RoundTrip, roundTrip)
 		path.HasDatagrams = path.HasDatagrams && l.path.destination.Load() != nil

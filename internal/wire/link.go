@@ -19,6 +19,9 @@ type Path struct {
 	Links        LinkSet
 }
 
+// UnreachableReportDuration is how long a [LinkSet] names an unreachable process. By then that process has noticed its silence, or linked again.
+const UnreachableReportDuration = 10 * time.Second
+
 // LinkSet describes the open links of a peer, whether or not their processes respond.
 type LinkSet struct {
 	// ProcessIDs has a nonzero entry for each linked process, oldest first.
@@ -26,6 +29,7 @@ type LinkSet struct {
 	// IdentityKeys holds the key of each of those links.
 	IdentityKeys [2]protocol.PublicKey
 	// UnreachableID is the entry of the latest process whose link was closed, within seconds, because its host had stopped responding.
+	// It is 0 from UnreachableReportDuration after that close.
 	UnreachableID uint64
 	// OwnID is this process's entry in the peer's ProcessIDs.
 	OwnID uint64
