@@ -70,6 +70,15 @@ type storedReply struct {
 	lowestRound uint64
 }
 
+// isReplacedByWitness reports whether reply takes the place of a witness's reply with another ballot, at a member in round.
+// A round counts only with its own ballot. A higher ballot from an unreached round replaces nothing, or a faulty member could withdraw as a witness.
+func (stored *storedReply) isReplacedByWitness(reply Reply, round uint64) bool {
+	if reply.Ballot > stored.Ballot {
+		return reply.Round <= max(round, stored.lowestRound)
+	}
+	return reply.Ballot < stored.Ballot && reply.Round < stored.lowestRound
+}
+
 // Fence collects the replies since one start or pause, and derives from them the horizon and the confirmation of the vote log.
 type Fence struct {
 	state *safety.State
@@ -120,7 +129,7 @@ func (f *Fence) GetSetNumber() uint32 { return f.setNumber }
 func (f *Fence) AddReply(member protocol.MemberID, reply Reply) {
 	stored, hasReplied := f.replies[member]
 	// Another machine may have signed between a query and the fencing request, so a witness's earlier rounds do not count.
-	if !hasReplied || reply.IsWitness && (!stored.IsWitness || reply.Ballot > stored.Ballot) {
+	if !hasReplied || reply.IsWitness && (!stored.IsWitness || stored.isReplacedByWitness(reply, f.state.Round)) {
 		stored = storedReply{Reply{IsMatch: stored.IsMatch, IsWitness: reply.IsWitness, Reservation: reply.Reservation}, reply.Round}
 	}
 	f.AddReservation(member, reply.Reservation)

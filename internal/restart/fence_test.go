@@ -88,6 +88,38 @@ func TestWitnessCountsOnlyWithRoundOfItsFencingReply(t *testing.T) {
 	require.True(t, fence.HasWitnesses() && fence.HasVotingWitnesses())
 }
 
+func buildWitnessReply(round, ballot uint64) Reply {
+	return Reply{Round: round, IsWitness: true, Reservation: protocol.Reservation{Ballot: ballot, RivalRound: round + 2}}
+}
+
+// The ballot of the requests rises with the round, and a faulty witness answers the later ones from a round that it does not prove.
+func TestWitnessCannotWithdrawByHigherBallot(t *testing.T) {
+	for _, reachedRound := range []uint64{1, 5} {
+		fence := newGenesisFence(4, new(fakeLog))
+		fence.state.Round = reachedRound
+		for member := range protocol.MemberID(3) {
+			fence.AddReply(member+1, buildWitnessReply(5, 7))
+		}
+		fence.AddReply(3, buildWitnessReply(6, 8))
+		fence.state.Round = 5
+		require.True(t, fence.HasWitnesses(), "reachedRound=%d", reachedRound)
+		fence.TakeWitnessedHorizon()
+		require.EqualValues(t, 7, fence.GetBallot())
+	}
+}
+
+// Replies on two links of one member can overtake each other. The higher ballot needs a horizon above the rounds of its own reply.
+func TestDelayedWitnessReplyCountsOnlyWithItsBallot(t *testing.T) {
+	fence := newGenesisFence(4, new(fakeLog))
+	fence.state.Round = 5
+	for member := range protocol.MemberID(3) {
+		fence.AddReply(member+1, buildWitnessReply(20, 8))
+		fence.AddReply(member+1, buildWitnessReply(5, 7))
+	}
+	require.Equal(t, signer.Position{Round: 8}, fence.TakeWitnessedHorizon())
+	require.EqualValues(t, 7, fence.GetBallot())
+}
+
 // One honest member can hold the ballot of an abandoned attempt from a later round. A faulty one claims the highest of all.
 func TestBallotExceedsThatOfSingleMemberWithinLimit(t *testing.T) {
 	const abandonedBallot = 40 << ballotShift
