@@ -11,3 +11,14 @@ Found by a model testing `recover`.
 **Test.** `signer.CancelledRiskRestoresStateBeforeIt`.
 
 **Cost.** None. The superblock needs no further field.
+
+## A second `recover` after a rollback
+
+Found by a model reading this fix, and reproduced in a test of the signer.
+
+**Cause.** A log that was rolled back and recovered accounts for the rounds before its next prepare vote only through `risk_sequence`. A second `recover` overwrote that, and a reboot then cleared it.
+A node that downloaded certificates with its forgotten votes reported `vote_log_lost`, and so needed `q` voting members. An earlier repair had covered only a lost log.
+
+**Fix.** A further `recover` first raises the floor to those rounds, whatever the earlier one had accepted. The log refused new votes there already.
+
+**Tests.** `signer.CancelledRiskKeepsEarlierRollbackAccepted` and `signer.CancelledRiskKeepsEarlierLossAccepted`.

@@ -104,6 +104,22 @@ func TestCancelledRiskKeepsEarlierLossAccepted(t *testing.T) {
 	}
 }
 
+func TestCancelledRiskKeepsEarlierRollbackAccepted(t *testing.T) {
+	m := newUnusedMachine(t)
+	m.signStatement(t, protocol.TypePrepare, 1)
+	restored := m.cloneDisk()
+	m.signStatement(t, protocol.TypePrepare, 3)
+	restored.acceptRisk(t)
+	restored.signStatement(t, protocol.TypePrepare, 5)
+	restored.acceptRisk(t)
+	restored.marker = signertest.Marker{}
+	rebooted := restored.startSigner(t)
+	require.False(t, rebooted.IsLost())
+	for round, expectedIsAccounted := range map[uint64]bool{3: true, 5: true, 6: false} {
+		require.Equal(t, expectedIsAccounted, rebooted.Contains(Position{Round: round}, buildRequest(protocol.TypePrepare, round, 0).Statement), "round=%d", round)
+	}
+}
+
 // Member 1 has fenced since the loss of the records, and member 2 has not.
 func TestAcceptedRiskFillsRecordsOnlyOfLostLog(t *testing.T) {
 	for isLost, expected := range map[bool]uint64{true: RecordEmpty, false: RecordUnknown} {

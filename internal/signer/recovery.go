@@ -346,6 +346,16 @@ func (log *voteLog) isRiskAccepted() bool {
 	return log.getLastRecord().headerVoteSequence < log.state.riskSequence
 }
 
+// findLastPositionAtRisk returns the round before the first prepare or commit vote after AcceptRisk, or zero if the log does not retain that vote.
+func (log *voteLog) findLastPositionAtRisk() Position {
+	for _, logged := range log.records {
+		if log.state.riskSequence > 0 && logged.headerVoteSequence >= log.state.riskSequence && logged.headerVoteSequence == logged.sequence {
+			return Position{SetNumber: logged.SetNumber, Round: logged.Round - 1}
+		}
+	}
+	return Position{}
+}
+
 // wasLostAtAcceptance reports whether the log was lost when its present risk was accepted.
 func (log *voteLog) wasLostAtAcceptance() bool {
 	state := &log.state
@@ -367,6 +377,8 @@ func AcceptRisk(copies [2]File, options Options) error {
 	}
 	// A repetition keeps riskSequence, which shows whether the log was lost.
 	if log.state.isLost = false; !log.isRiskAccepted() {
+		// The floor keeps the rounds of an earlier accepted risk accounted for, because a reboot can revoke this one.
+		log.state.floor = selectLater(log.state.floor, log.findLastPositionAtRisk())
 		log.state.riskSequence = log.getLastRecord().sequence + 1
 	}
 	if err := log.writeState(log.state); err != nil {

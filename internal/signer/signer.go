@@ -402,19 +402,8 @@ func (s *Signer) Contains(position Position, statement protocol.Statement) bool 
 
 // buildReportedHistory counts the rounds before the first prepare or commit vote after AcceptRisk as recycled. It needs mutex.
 func (s *Signer) buildReportedHistory() history {
-	reported, riskSequences := s.history, [2]uint64{s.log.state.riskSequence}
-	if reported.floor == recreatedFloor {
-		// A later AcceptRisk or its revocation overwrites the riskSequence that recreated the log.
-		riskSequences[1] = s.log.state.gapSequence + 1
-	}
-	for _, riskSequence := range riskSequences {
-		for _, logged := range s.log.records {
-			if riskSequence > 0 && logged.headerVoteSequence >= riskSequence && logged.headerVoteSequence == logged.sequence {
-				reported.recycled.position = selectLater(reported.recycled.position, Position{SetNumber: logged.SetNumber, Round: logged.Round - 1})
-				break
-			}
-		}
-	}
+	reported := s.history
+	reported.recycled.position = selectLater(reported.recycled.position, s.log.findLastPositionAtRisk())
 	return reported
 }
 
