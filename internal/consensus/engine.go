@@ -206,7 +206,7 @@ func (e *Engine) advanceRound() {
 		e.requester.RequestJustification()
 	}
 
-	e.recovery.AbstentionCount = e.collector.CountAbstentions()
+	e.recovery.AbstentionCount, e.recovery.SkippingCount = e.collector.CountAbstentions(), e.collector.CountSkippingPeers()
 	observed := e.voter.BuildObservation()
 	observed.IsVerifying = e.intake.IsVerifying()
 	observed.HasFailed = observed.HasFailed || e.hasResigned(coordinating) || m.IsOffender(coordinating) || e.payload.Convictions.IsProvedFaulty(coordinating.ID)

@@ -199,11 +199,16 @@ func (f *Fence) NeedsFencing() bool {
 // HasWitnesses reports whether a quorum of other members, voting or not, are witnesses. That gives an intact but unconfirmed log its horizon.
 func (f *Fence) HasWitnesses() bool { return f.countReplies().witnessCount >= f.GetWitnessThreshold() }
 
+// LacksWitnessesAtRisk reports whether the operator has accepted a risk, which replaces only one witness, and further ones are missing.
+func (f *Fence) LacksWitnessesAtRisk() bool {
+	return f.log.IsRiskAccepted() && f.countReplies().witnessCount+1 < f.state.Verifier.QuorumSize
+}
+
 // HasVotingWitnesses reports whether a quorum of other members that are past their horizons are witnesses. That gives any log its horizon.
 // A confirmed log shows that no other machine needs to be fenced, so any of their replies will do.
 func (f *Fence) HasVotingWitnesses() bool {
 	counts := f.countReplies()
-	return counts.pastWitnessCount >= f.GetWitnessThreshold() || f.isConfirmed && counts.pastCount >= f.GetWitnessThreshold()
+	return counts.pastWitnessCount >= f.GetWitnessThreshold() || f.isConfirmed && counts.pastCount >= f.GetWitnessThreshold() && !f.LacksWitnessesAtRisk()
 }
 
 // HasMatches reports whether the log accepts the records of q-1 other members, and enough of those remain of each earlier member set.

@@ -16,11 +16,13 @@ import (
 type fakeLog struct {
 	signer.Summary
 	hasMarker    bool
+	isAtRisk     bool
 	minSetNumber uint32
 	confirmedSet protocol.Hash
 }
 
 func (log *fakeLog) MatchesMarker() bool            { return log.hasMarker }
+func (log *fakeLog) IsRiskAccepted() bool           { return log.isAtRisk }
 func (log *fakeLog) GetConfirmedSet() protocol.Hash { return log.confirmedSet }
 func (log *fakeLog) GetMinSetNumber() uint32        { return log.minSetNumber }
 

@@ -28,7 +28,7 @@ const (
 	mutationNoRivalBallot     = "a reservation omits the ballot of rivals"
 	mutationVolatileBallots   = "a restart loses the ballots"
 	mutationNoEarlierRounds   = "a restart loses the reserved rounds"
-	mutationFurtherFaultyPeer = "2q-n peers lie"
+	mutationFurtherFaultyPeer = "one further peer lies"
 )
 
 var modelNonces = [3]uint64{1 << 32, 2 << 32, 3 << 32}
@@ -55,6 +55,8 @@ type reservationSearch struct {
 	mutation string
 	round    uint64
 	ballots  [2]uint64
+	// riskBallot is that of a log with an accepted risk, or 0.
+	riskBallot uint64
 	// usable caches isUsable.
 	usable map[[2]Reply]bool
 }
@@ -66,7 +68,8 @@ func (c *reservationSearch) buildBestReply(ballot uint64) Reply {
 
 // maySign reports whether a log may sign a skip vote, which has the weakest condition. Each reply is that of another member, and zero ones are missing.
 func (c *reservationSearch) maySign(ballot uint64, witnesses, reservations []Reply) bool {
-	fence, position := NewFence(c.state, &fakeLog{hasMarker: ballot == 0}, 0), signer.Position{Round: c.round}
+	isAtRisk := c.isAtRisk(ballot)
+	fence, position := NewFence(c.state, &fakeLog{hasMarker: ballot == 0 || isAtRisk, isAtRisk: isAtRisk}, 0), signer.Position{Round: c.round}
 	if c.state.Round = 1; ballot != 0 {
 		for index, reply := range witnesses {
 			if reply != (Reply{}) {
@@ -74,17 +77,27 @@ func (c *reservationSearch) maySign(ballot uint64, witnesses, reservations []Rep
 				fence.AddReply(protocol.MemberID(index+1), reply)
 			}
 		}
-		if !fence.HasWitnesses() {
+		if !isAtRisk && !fence.HasWitnesses() || fence.LacksWitnessesAtRisk() {
 			return false
 		}
-		if fence.TakeWitnessedHorizon(); fence.reservations.ballot != ballot || !fence.PermitsStatement(protocol.TypeSkip, position) {
+		if isAtRisk {
+			fence.TakeRivalHorizon()
+		}
+		if fence.TakeWitnessedHorizon(); fence.reservations.ballot != ballot || !isAtRisk && !fence.PermitsStatement(protocol.TypeSkip, position) {
 			return false
 		}
 	}
 	for index, reply := range reservations {
-		fence.AddReservation(protocol.MemberID(index+1), reply.Reservation)
+		// With an accepted risk, a process requests no higher ballot after its horizon.
+		if !isAtRisk || reply.Ballot <= ballot {
+			fence.AddReservation(protocol.MemberID(index+1), reply.Reservation)
+		}
 	}
-	return fence.HasReservationFor(protocol.TypeSkip, position)
+	return fence.HasReservationFor(protocol.TypeSkip, position) && (!isAtRisk || fence.PermitsSkipAtRisk(position, 0))
+}
+
+func (c *reservationSearch) isAtRisk(ballot uint64) bool {
+	return ballot != 0 && ballot == c.riskBallot
 }
 
 // isUsable reports whether a log that needs reply may sign, if all other replies are the best.
@@ -95,7 +108,7 @@ func (c *reservationSearch) isUsable(ballot uint64, reply Reply, isWitness bool)
 		for range c.state.Verifier.QuorumSize {
 			witnesses, reservations = append(witnesses, c.buildBestReply(ballot)), append(reservations, c.buildBestReply(ballot))
 		}
-		if reservations = reservations[1:]; isWitness {
+		if reservations, witnesses = reservations[1:], witnesses[countFlag(c.isAtRisk(ballot)):]; isWitness {
 			witnesses[0] = reply
 		} else {
 			reservations[0] = reply
@@ -194,14 +207,16 @@ func (c *reservationSearch) extendPeers(peers, examples []usableReplies) bool {
 	return true
 }
 
-// findSharedRound describes a round in which two logs may sign, or returns "".
-func findSharedRound(memberCount int, mutation string) (counterexample string, stateCount int) {
+// findSharedRound describes a round in which two logs may sign, or returns "". If isAtRisk, the log with the higher ballot has an accepted risk,
+// so that its member counts among the faulty ones. The search then omits the skip votes that complete a certificate.
+func findSharedRound(memberCount int, mutation string, isAtRisk bool) (counterexample string, stateCount int) {
 	state := newGenesisFence(memberCount, new(fakeLog)).state
-	faultyCount := 2*state.Verifier.QuorumSize - memberCount - 1 + countFlag(mutation == mutationFurtherFaultyPeer)
+	faultyCount := 2*state.Verifier.QuorumSize - memberCount - 1 + countFlag(mutation == mutationFurtherFaultyPeer) - countFlag(isAtRisk)
 	for round := range getMaxVotedRound() + CountReservedRounds(memberCount) + 1 {
 		for first := range uint64(maxModelBallot + 1) {
-			for second := max(first, 1); second <= maxModelBallot; second++ {
+			for second := max(first+uint64(countFlag(isAtRisk)), 1); second <= maxModelBallot; second++ {
 				c := &reservationSearch{state: state, mutation: mutation, round: round + 1, ballots: [2]uint64{first, second}, usable: make(map[[2]Reply]bool)}
+				c.riskBallot = second * uint64(countFlag(isAtRisk))
 				faulty := make([]usableReplies, faultyCount)
 				for peer := range faulty {
 					for index, ballot := range c.ballots {
@@ -225,16 +240,20 @@ func TestModelReservesNoRoundForTwoLogs(t *testing.T) {
 		memberCounts = []int{4, 5, 6, 7, 8, 9, 10}
 	}
 	for _, memberCount := range memberCounts {
-		counterexample, stateCount := findSharedRound(memberCount, "")
-		require.Empty(t, counterexample)
-		t.Logf("memberCount=%d stateCount=%d", memberCount, stateCount)
+		for _, isAtRisk := range []bool{false, true} {
+			counterexample, stateCount := findSharedRound(memberCount, "", isAtRisk)
+			require.Empty(t, counterexample, "isAtRisk=%t", isAtRisk)
+			t.Logf("memberCount=%d isAtRisk=%t stateCount=%d", memberCount, isAtRisk, stateCount)
+		}
 	}
 }
 
 func TestModelFindsSharedRoundWithoutEachRule(t *testing.T) {
 	t.Parallel()
 	for _, mutation := range []string{mutationNoRivalRound, mutationNoRivalBallot, mutationVolatileBallots, mutationNoEarlierRounds, mutationFurtherFaultyPeer} {
-		counterexample, _ := findSharedRound(4, mutation)
-		require.NotEmpty(t, counterexample, "mutation=%q", mutation)
+		for _, isAtRisk := range []bool{false, true} {
+			counterexample, _ := findSharedRound(4, mutation, isAtRisk)
+			require.NotEmpty(t, counterexample, "mutation=%q isAtRisk=%t", mutation, isAtRisk)
+		}
 	}
 }

@@ -127,7 +127,7 @@ func (f *Fence) AddReservation(member protocol.MemberID, reservation protocol.Re
 	r := &f.reservations
 	r.addReservation(member, reservation)
 	if f.log.IsRiskAccepted() && f.log.MatchesMarker() {
-		// The operator's decision replaces the last witness and the wait for the rivals' rounds.
+		// The operator's decision replaces the last witness.
 		if ballot := selectHighest(r.listFields(func(held protocol.Reservation) uint64 { return held.Ballot }), r.quorumSize-1); ballot > r.ballot {
 			r.setBallot(ballot)
 			f.log.SetBallot(ballot, signer.Position{})
@@ -184,8 +184,12 @@ func (f *Fence) GetWindow() Window {
 
 // AdoptWindow follows the fence of the member's remote signer, which counts only signed reservations.
 func (f *Fence) AdoptWindow(window Window) {
-	if window.LastReserved.SetNumber == f.setNumber {
-		f.rivalHorizon, f.reservations.lastRound = window.RivalHorizon, window.LastReserved.Round
+	if window.LastReserved.SetNumber != f.setNumber {
+		return
+	}
+	// A signer with an accepted risk requests no reports, so the node keeps the result of TakeRivalHorizon.
+	if f.reservations.lastRound = window.LastReserved.Round; !f.log.IsRiskAccepted() {
+		f.rivalHorizon = window.RivalHorizon
 	}
 }
 
@@ -216,23 +220,33 @@ func (f *Fence) DropWitnessesBelow(ballot uint64) {
 func (f *Fence) TakeWitnessedHorizon() signer.Position {
 	f.TakeHorizon()
 	if f.GetLogState() != LogConfirmed {
-		var ballots []uint64
-		var rivalRound uint64
-		for _, stored := range f.replies {
-			if stored.IsWitness && stored.lowestRound <= f.state.Round {
-				ballots, rivalRound = append(ballots, stored.Ballot), max(rivalRound, stored.RivalRound)
-			}
-		}
-		// An honest witness has voted in no later round than it claims.
-		rivalRound = min(rivalRound, ComputeLastReservedRound(f.state.Trust, f.setNumber, f.state.GetPosition()))
-		if f.setNumber > 0 {
-			rivalRound = max(rivalRound, ComputeLastReservedRound(f.state.Trust, f.setNumber, signer.Position{}))
-		}
-		f.rivalHorizon = signer.Position{SetNumber: f.setNumber, Round: rivalRound + 1}
-		f.reservations.setBallot(cmp.Or(selectHighest(ballots, f.GetWitnessThreshold()), signer.NoBallot))
+		f.reservations.setBallot(cmp.Or(selectHighest(f.TakeRivalHorizon(), f.GetWitnessThreshold()), signer.NoBallot))
 	}
 	f.log.SetBallot(f.reservations.ballot, *f.GetHorizon())
 	return *f.GetHorizon()
+}
+
+// TakeRivalHorizon extends the horizon over the rounds that the witnesses have reserved for the log's rivals, and returns their ballots.
+func (f *Fence) TakeRivalHorizon() (ballots []uint64) {
+	var rivalRound uint64
+	for _, stored := range f.replies {
+		if stored.IsWitness && stored.lowestRound <= f.state.Round {
+			ballots, rivalRound = append(ballots, stored.Ballot), max(rivalRound, stored.RivalRound)
+		}
+	}
+	// An honest witness has voted in no later round than it claims.
+	rivalRound = min(rivalRound, ComputeLastReservedRound(f.state.Trust, f.setNumber, f.state.GetPosition()))
+	if f.setNumber > 0 {
+		rivalRound = max(rivalRound, ComputeLastReservedRound(f.state.Trust, f.setNumber, signer.Position{}))
+	}
+	f.rivalHorizon = signer.Position{SetNumber: f.setNumber, Round: rivalRound + 1}
+	return ballots
+}
+
+// PermitsSkipAtRisk reports whether a log with an accepted risk may sign a skip vote at position, which skippingCount other members have skipped or abstained from.
+// Where a rival may sign, the vote only completes a certificate. The rival can then have committed only on a prepare certificate that those members lacked.
+func (f *Fence) PermitsSkipAtRisk(position signer.Position, skippingCount int) bool {
+	return !position.IsBefore(f.rivalHorizon) && f.IsReserved(position) || skippingCount+1 >= f.state.Verifier.QuorumSize
 }
 
 // restoreBallot follows the confirmation of the log by matches. No rival has had witnesses, so the log's own ballot needs no wait.

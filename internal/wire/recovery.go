@@ -76,16 +76,26 @@ type RecoveryRequest struct {
 	IsFencing bool
 	// Ballot orders the fencing requests of a member's logs. It is 0 if the requester lacks the keys in office, and in a query unless that raises the ballot of a confirmed log.
 	Ballot uint64
-	// IsLogIncomplete asks for the receiver's abstentions, because the requester abstains only after a quorum of others.
-	IsLogIncomplete bool
+	// Awaited asks for votes of the receiver, because the requester's own only complete a certificate.
+	Awaited AwaitedVotes
 }
+
+// AwaitedVotes selects the votes that a recovering member needs from each other one. A value includes the lower ones.
+type AwaitedVotes uint8
+
+// A member with an incomplete vote log awaits abstentions, and one with an accepted risk skip votes too.
+const (
+	AwaitsNoVotes AwaitedVotes = iota
+	AwaitsAbstentions
+	AwaitsSkipVotes
+)
 
 // Transcode implements [codec.Value].
 func (m *RecoveryRequest) Transcode(c *codec.Codec) {
 	m.Probe.Transcode(c)
 	m.Claimant.Transcode(c)
 	c.Uint64(&m.LogNonce)
-	c.Bool(&m.IsLogIncomplete)
+	c.Uint8((*uint8)(&m.Awaited))
 	c.Bool(&m.IsFencing)
 	c.Uint64(&m.Ballot)
 }

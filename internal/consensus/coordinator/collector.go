@@ -189,6 +189,18 @@ func (c *Collector) CountAbstentions() int {
 	return 0
 }
 
+// CountSkippingPeers returns how many other members have sent a skip vote or an abstention for the current round.
+func (c *Collector) CountSkippingPeers() int {
+	skips := c.ballots[c.member.BuildStatement(protocol.TypeSkip, protocol.Hash{})]
+	abstentions := c.ballots[c.member.BuildStatement(protocol.TypeAbstain, protocol.Hash{})]
+	if skips == nil && abstentions == nil {
+		return 0
+	}
+	return len(local.FilterPeers(c.member.Others, func(peer *local.Peer) bool {
+		return skips != nil && skips.voters.Contains(peer.Index) || abstentions != nil && abstentions.voters.Contains(peer.Index)
+	}))
+}
+
 // IsSearching reports whether a search for invalid shares is under way.
 func (c *Collector) IsSearching() bool { return c.running != nil && c.running.isSearching }
 

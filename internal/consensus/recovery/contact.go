@@ -81,7 +81,8 @@ func (r *Recovery) handleLostContact() {
 // This process has run throughout, so its former horizon still holds, and it can seal its open batches.
 func (r *Recovery) restoreHorizon() bool {
 	isConfirmed := !r.hasLease && r.fence.HasMatches() && r.GetLogState() == restart.LogConfirmed && r.isLogTrusted() && len(r.verifying) == 0
-	if r.formerHorizon == nil || r.fence.HasHorizon() || !r.HasQuorum || !isConfirmed || !r.fence.IsReserved(r.member.GetPosition()) {
+	// With an accepted risk, the member needs the rounds of its rivals again.
+	if r.formerHorizon == nil || r.log.IsRiskAccepted() || r.fence.HasHorizon() || !r.HasQuorum || !isConfirmed || !r.fence.IsReserved(r.member.GetPosition()) {
 		return false
 	}
 	r.fence.AdoptHorizon(*r.formerHorizon)

@@ -95,7 +95,7 @@ func (r *Recovery) followLease() (isWaiting bool) {
 	case r.isSignerAwaitingWitnesses():
 		r.requestReports()
 	case isBlocked:
-	case !r.isLogTrusted():
+	case !r.isLogTrusted(), r.log.IsRiskAccepted():
 		r.inherited = nil
 		return false
 	default:

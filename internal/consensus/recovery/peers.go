@@ -20,8 +20,8 @@ type peerRecord struct {
 	probe    *wire.Probe
 	vote     *wire.Vote
 	proposal *wire.Proposal
-	// isLogIncomplete is from the peer's latest request.
-	isLogIncomplete bool
+	// awaited is from the peer's latest request.
+	awaited wire.AwaitedVotes
 	// nextRenewalRound paces the peer's signed renewals, and directLastRound is from the latest reservation on its link.
 	nextRenewalRound, directLastRound uint64
 }
@@ -46,7 +46,7 @@ func (r *Recovery) NoteProposal(sender *local.Peer, proposal *wire.Proposal) {
 // HandleRequest returns the probe of a recovering peer. If isAdmitted, it replies once the peer's log nonce is recorded.
 func (r *Recovery) HandleRequest(sender *local.Peer, request *wire.RecoveryRequest, isAdmitted bool) {
 	record := r.peers.GetState(sender)
-	record.probe, record.isLogIncomplete = &request.Probe, request.IsLogIncomplete
+	record.probe, record.awaited = &request.Probe, request.Awaited
 	r.ReturnProbe(sender, request.Probe)
 	r.noteRequest(sender)
 	switch {

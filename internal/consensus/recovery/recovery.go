@@ -85,6 +85,8 @@ type Recovery struct {
 	progress
 	// AbstentionCount is the number of members that have sent this one an abstention of its current round.
 	AbstentionCount int
+	// SkippingCount is the number of other members that have sent it an abstention or a skip vote of that round.
+	SkippingCount int
 	// isLogContradicted is set by a valid statement of this member that its vote log lacks.
 	isLogContradicted bool
 	// loggedVotes and loggedSeals hold the latest from before the start.
@@ -194,6 +196,9 @@ func (r *Recovery) MaySign(statementType protocol.StatementType) bool {
 		return statementType == protocol.TypeAbstain && r.maySignLastAbstention()
 	default:
 		isPermitted := r.GetLogState() == restart.LogConfirmed || r.fence.PermitsStatement(statementType, position)
+		if statementType == protocol.TypeSkip && r.log.IsRiskAccepted() {
+			isPermitted = isPermitted && r.fence.PermitsSkipAtRisk(position, r.SkippingCount)
+		}
 		return r.isSigningAllowed() && isPermitted && r.fence.HasReservationFor(statementType, position)
 	}
 }
@@ -210,11 +215,21 @@ func (r *Recovery) MustAbstain() bool {
 }
 
 func (r *Recovery) buildRequest() *wire.RecoveryRequest {
-	// An accepted risk needs no witnesses, but the member's former machine must be fenced nonetheless.
+	// An accepted risk confirms the log, but the member's former machine must be fenced nonetheless.
 	isFencing := r.needsWitnesses() || r.log.IsRiskAccepted() && (!r.IsPast || r.lapse.isOpen)
 	return &wire.RecoveryRequest{
-		Probe: r.Probe, Claimant: r.buildClaimant(), LogNonce: r.getLogNonce(), IsFencing: isFencing, Ballot: r.selectBallot(isFencing), IsLogIncomplete: !r.isLogTrusted(),
+		Probe: r.Probe, Claimant: r.buildClaimant(), LogNonce: r.getLogNonce(), IsFencing: isFencing, Ballot: r.selectBallot(isFencing), Awaited: r.selectAwaitedVotes(),
 	}
+}
+
+func (r *Recovery) selectAwaitedVotes() wire.AwaitedVotes {
+	switch {
+	case r.log.IsRiskAccepted():
+		return wire.AwaitsSkipVotes
+	case !r.isLogTrusted():
+		return wire.AwaitsAbstentions
+	}
+	return wire.AwaitsNoVotes
 }
 
 // needsWitnesses is false for a node with a remote signer, which counts only round reports as witnesses.
@@ -280,7 +295,7 @@ func (r *Recovery) HandleReply(sender *local.Peer, claimed wire.Progress, messag
 	delete(r.refusers, sender)
 	r.fence.AddReply(sender.ID, restart.Reply{
 		Round: claimed.Round, IsPastHorizon: message.IsPastHorizon, Reservation: message.Reservation,
-		IsMatch: r.log.AcceptsRecord(message.Record), IsWitness: r.isWitness(message.IsFencing, message.Reservation) || r.hasLease,
+		IsMatch: r.log.AcceptsRecord(message.Record), IsWitness: r.isWitness(message.IsFencing, message.Reservation) || r.hasLease && !r.log.IsRiskAccepted(),
 	})
 }
 
@@ -288,7 +303,7 @@ func (r *Recovery) HandleReply(sender *local.Peer, claimed wire.Progress, messag
 // may be lost, with its certificate, in a power loss. Until a quorum has replied at all, any reply will do.
 func (r *Recovery) hasFinalReply(peer *local.Peer) bool {
 	reply, hasReplied := r.fence.FindReply(peer.ID)
-	return (reply.IsPastHorizon || hasReplied && !r.HasQuorum) && reply.Round <= r.member.Round && (reply.IsWitness || !r.needsWitnesses())
+	return (reply.IsPastHorizon || hasReplied && !r.HasQuorum) && reply.Round <= r.member.Round && (reply.IsWitness || !r.needsWitnesses() && !r.log.IsRiskAccepted())
 }
 
 // CheckStatement holds a verified statement against the vote log.
@@ -407,7 +422,8 @@ func (r *Recovery) AdvanceRecovery() {
 	// At genesis, after a power loss everywhere, or while faulty members do not reply, the cluster cannot advance without this member.
 	r.maySkip = r.maySkip && r.isLogTrusted()
 	r.fallback.ObserveReplies(m.Now.Monotonic, r.fence, r.GetLogState())
-	if !r.maySkip && m.HasReached(r.fallback.ComputeDeadline(max(r.startedAt, r.fallbackStartedAt), m.ScalePeriod(1))) && r.HasQuorum && r.isLogTrusted() && !r.IsAwaitingWitnesses() && len(r.verifying) == 0 {
+	if !r.maySkip && m.HasReached(r.fallback.ComputeDeadline(max(r.startedAt, r.fallbackStartedAt), m.ScalePeriod(1))) && r.HasQuorum && r.isLogTrusted() && !r.IsAwaitingWitnesses() && len(r.verifying) == 0 &&
+		(r.fence.HasHorizon() || !r.fence.LacksWitnessesAtRisk()) {
 		if r.maySkip = true; !r.fence.HasHorizon() {
 			r.takeHorizon()
 		}
@@ -453,6 +469,9 @@ func (r *Recovery) takeHorizon() signer.Position {
 		r.member.Actions.SignerHorizon = &horizon
 	} else {
 		horizon = r.fence.TakeWitnessedHorizon()
+	}
+	if r.log.IsRiskAccepted() {
+		r.fence.TakeRivalHorizon()
 	}
 	if r.isLossAccepted() && r.log.GetFloor().SetNumber < horizon.SetNumber {
 		// An accepted risk lasts only until the next vote, so the floor moves to this set.

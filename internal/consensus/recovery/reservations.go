@@ -176,12 +176,12 @@ func (r *Recovery) needsVoteToReserve() bool {
 	return r.IsReservationOverdue() && r.computeLastReservedRound(r.reserving.voted) < r.member.Round
 }
 
-// ListIncompletePeers returns the members that abstain only after a quorum of others, while a run of rounds may need their abstentions.
-func (r *Recovery) ListIncompletePeers() []*local.Peer {
+// ListIncompletePeers returns the members whose requests include awaited, while a run of rounds may need their votes.
+func (r *Recovery) ListIncompletePeers(awaited wire.AwaitedVotes) []*local.Peer {
 	if r.member.Round > r.reserving.awaitedRound {
 		return nil
 	}
-	return local.FilterPeers(r.member.Others, func(peer *local.Peer) bool { return r.peers.GetState(peer).isLogIncomplete })
+	return local.FilterPeers(r.member.Others, func(peer *local.Peer) bool { return r.peers.GetState(peer).awaited >= awaited })
 }
 
 // MustHurry reports whether the member abstains without a timeout. The previous round has needed abstentions, and so will each up to a peer's horizon.
@@ -214,6 +214,10 @@ func (r *Recovery) awaitRivalRounds() {
 func (r *Recovery) selectBallot(isFencing bool) uint64 {
 	if !isFencing || r.buildClaimant().LacksKeys {
 		return 0
+	}
+	// A higher ballot could supersede a rival whose rounds the horizon does not cover.
+	if r.log.IsRiskAccepted() && r.fence.HasHorizon() {
+		return r.ballot
 	}
 	if r.ballot = r.fence.SelectBallot(r.ballot); r.firstBallot == 0 && !r.hasLease {
 		r.fence.DropWitnessesBelow(r.ballot)

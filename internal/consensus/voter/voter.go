@@ -222,9 +222,11 @@ func (v *Voter) sendVote(vote *wire.Vote) {
 	case round == m.Round && v.votes.logged[vote.Statement.Type] == nil:
 		v.votes.logged[vote.Statement.Type] = vote
 		v.sender.SendUntil(isSuperseded, vote, v.topology.ListFirstSkipRecipients(vote)...)
+		awaited := wire.AwaitsSkipVotes
 		if vote.Statement.Type == protocol.TypeAbstain {
-			v.sender.SendOnce(vote, v.recovery.ListIncompletePeers()...)
+			awaited = wire.AwaitsAbstentions
 		}
+		v.sender.SendOnce(vote, v.recovery.ListIncompletePeers(awaited)...)
 	}
 }
 
@@ -279,6 +281,7 @@ func (v *Voter) requestOrRepeatVote(voteType protocol.StatementType, retryNumber
 		recipients = v.topology.ListSkipRecipients(retryNumber - 2)
 	}
 	v.sender.SendOnce(vote, local.FilterPeers(recipients, isUncovered)...)
+	v.sender.SendOnce(vote, local.FilterPeers(v.recovery.ListIncompletePeers(wire.AwaitsSkipVotes), func(peer *local.Peer) bool { return !slices.Contains(recipients, peer) })...)
 }
 
 // RequestComplaint complains of the current round.

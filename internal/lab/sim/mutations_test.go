@@ -160,6 +160,8 @@ var mutations = []mutation{
 		substitution{reservationsPath, "return position.Round <= f.reservations.lastRound ||", "return true ||"}),
 	newDirectedMutation("rival_ballot", "TestFirstMachineStopsBehindPartition", ignoreRivalBallots),
 	newDirectedMutation("rival_rounds", "TestSecondMachineWaitsForRoundsOfFirst", ignoreRivalRounds),
+	newDirectedMutation("rival_rounds_after_recover", "TestRecoveredMachineWaitsForRoundsOfFirst", substitution{recoveryPath, "r.fence.TakeRivalHorizon()", ""}),
+	newDirectedMutation("last_skip_after_recover", "TestRecoveredMachineSkipsOnlyAfterOthers", substitution{reservationsPath, "skippingCount+1 >=", "true || skippingCount+1 >="}),
 	newDirectedMutation("matches_of_earlier_sets", "TestMoveSeeds", substitution{thresholdsPath, "f.findFirstSetNumber(), f.setNumber)", "f.setNumber, f.setNumber)"}),
 	newDirectedMutation("joiner_witnesses", "TestMoveSeeds", substitution{thresholdsPath, "QuorumSize + 1", "QuorumSize"}),
 	// The peers' refusal and the probe each stop a second process, so both checks are removed.
