@@ -64,5 +64,27 @@ If the others fall to a bare quorum during that wait, batches stop until one mor
 A tester forked a batch through the relays. A liar replayed an old renewal, whose low rival ballot was then paired with a later round. A round now keeps its own rival ballot
 (`guard.ReplayedRenewalReservesNoLaterRound`). Neither the model nor the simulator had found it.
 
-Relay requests are unsigned. A member therefore prefers the nonce that the requester has presented itself, and the requester ignores a nonce above its own.
-A member reads the ballots on the first request after its start, and repeats a renewal on request after 2 s. Liars can still displace honest relays (`restart.KnownIssueLiarsDisplaceHonestRelay`).
+Relay requests are unsigned. A member reads the ballots on the first request after its start, and repeats a renewal on request after 2 s. The requester ignores a nonce above its own.
+`restart.ModelGainsNoRoundFromReplayedReservations` now searches sequences of one peer's reservations, and finds that fork if its fix is removed.
+
+**Liars blocked the relays,** and so stopped a bare quorum with a broken route. The simulator shows three ways with 7 members, each without a batch.
+
+| Attack | Repair | Test |
+| --- | --- | --- |
+| Two liars displaced the honest relays from a list of two. | Each relay replaces only its own request, and the renewal goes through all that asked. Their request budgets bound the frames. | `sim.LiarsDisplaceNoHonestRelay` |
+| One liar named a false nonce to a member that had restarted. | The member uses its durable record. It also signs for one other named nonce, chosen at random, because the requester may have rebooted. | the same, and `restart.ForgedRelayRequestsDisplaceNoHonestOne` |
+| Liars used up a relay's shared allowance for passing requests on. | Each requester gets one a second. | `sim.FloodOfFewLiarsBlocksNoRelay` |
+
+No repair changes what a reservation permits: liars could already choose the nonce and the path. Signed requests were rejected. They need a new signer operation and a proof of freshness while the round stands still, and do not stop the third attack.
+
+That one remains in a larger set (`sim.KnownIssueManyLiarsFloodRelays`). The requests that a relay passes on for `f` liars can use up its own budget at the target, which shrinks with the member count.
+One message for all requesters would avoid that, but each liar could then make a member send its renewals through every honest relay.
+
+**Cost.** Forged requests can cause two signatures instead of one for each member and renewal.
+
+## Lost renewals at a replacement
+
+No safe rule is known without the leaver. Let a second machine have had the leaver and `q - 1` others as witnesses in the unreserved rounds, among them `f` liars. It then has a quorum in the new set.
+The first machine gets the same replies from the liars, the unreached members and the joiner as it does if no second machine exists.
+
+Repeating a lost renewal is safe, but helps only if it was issued. A member issues none while the link is closed, as in a node's restart. A later one would need the leaver's retired keys, and is the case of `sim.KnownIssueMemberAbsentAtReplacementStallsBareQuorum`.

@@ -82,7 +82,8 @@ type registration struct {
 	refusedAt time.Duration
 	// changePacer is charged changeInterval for each change of the record.
 	changePacer admission.Pacer
-	// ballots is from the latest outcome. hasBallots is set if there has been one since ReloadRecords.
+	// record and ballots are from the latest outcome. hasBallots is set if there has been one since ReloadRecords.
+	record     uint64
 	ballots    signer.LogMaximum
 	hasBallots bool
 	// reservedRounds holds the last rounds that this process has reserved, and renewedRound that of the owner's latest renewal.
@@ -90,7 +91,7 @@ type registration struct {
 	renewedRound   uint64
 	// renewalClaim is the argument of RequestRenewal, or nil.
 	renewalClaim *Claim
-	// relays holds the latest arguments of AddRelay, and relayedRound the round of the latest renewal through them.
+	// relays holds each relay's latest argument of AddRelay, and relayedRound the round of the latest renewal through them.
 	relays       []Relay
 	relayedRound uint64
 	// relayedAt is the time of that renewal. isRelayRequested is set if AddRelay has followed it.
@@ -288,7 +289,7 @@ func (r *Registrar) FinishBatch(now time.Duration, batch *Batch) (responses []Re
 			entry.changePacer.ChargeCost(now, changeInterval)
 			r.nextBatchAt = now + syncInterval
 		}
-		if entry.ballots, entry.hasBallots = outcome.Ballots, true; outcome.IsRejected {
+		if entry.record, entry.ballots, entry.hasBallots = outcome.Record, outcome.Ballots, true; outcome.IsRejected {
 			claim.Kind = KindQuery
 		}
 		if claim.isBallotRead {

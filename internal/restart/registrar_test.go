@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -337,16 +338,22 @@ func TestRepeatedRelayRequestRepeatsRenewalAtBoundedRate(t *testing.T) {
 	require.Equal(t, 5, renewalCount)
 }
 
-// Member 2 is an honest relay. Requests are unsigned, so the peer cannot tell them from those of the liars 3 and 4.
-func TestKnownIssueLiarsDisplaceHonestRelay(t *testing.T) {
-	const logNonce, forgedNonce = 1 << 40, 1 << 50
-	peer := newTestPeer()
-	peer.AddRelay(1, Relay{ID: 2, LogNonce: logNonce, ExpiresAt: time.Minute})
-	peer.AddRelay(1, Relay{ID: 3, LogNonce: forgedNonce, ExpiresAt: time.Minute})
-	peer.advanceClock(time.Second)
-	require.EqualValues(t, forgedNonce, peer.TakeRenewals(peer.now, 10, 1, 0, 1)[0].LogNonce, "the peer has had no link to member 1")
-	peer.AddRelay(1, Relay{ID: 4, LogNonce: logNonce, ExpiresAt: time.Minute})
-	for _, relay := range peer.ListRelays(peer.now, 1) {
-		require.NotEqualValues(t, 2, relay.ID)
+// Member 2 is an honest relay. The peer has restarted behind the broken route, and its record is of the present or an earlier boot of member 1.
+func TestForgedRelayRequestsDisplaceNoHonestOne(t *testing.T) {
+	const logNonce, earlierNonce, attemptCount = 1 << 40, 1 << 30, 60
+	for record, minRenewalCount := range map[uint64]int{logNonce: attemptCount, earlierNonce: attemptCount / 6} {
+		peer, renewalCount := newTestPeer(), 0
+		peer.records[1] = record
+		for index, namedNonce := range []uint64{logNonce, earlierNonce, 1 << 50, logNonce + 1<<20 - 1} {
+			peer.AddRelay(1, Relay{ID: protocol.MemberID(2 + index), LogNonce: namedNonce, ExpiresAt: time.Minute})
+		}
+		peer.advanceClock(time.Second)
+		for round := range uint64(attemptCount) {
+			renewals := peer.TakeRenewals(peer.now, 10+round, 1, 0, 1)
+			require.LessOrEqual(t, len(renewals), 2)
+			renewalCount += countFlag(slices.ContainsFunc(renewals, func(renewal Renewal) bool { return renewal.LogNonce == logNonce }))
+		}
+		require.GreaterOrEqual(t, renewalCount, minRenewalCount, "record=%d", record)
+		require.EqualValues(t, 2, peer.ListRelays(peer.now, 1)[0].ID)
 	}
 }

@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,9 +18,6 @@ type Renewal struct {
 	NeedsSignature bool
 }
 
-// maxRelayCount is the number of members through which one renewal is sent.
-const maxRelayCount = 2
-
 // relayRepeatInterval separates a relayed renewal from its repetition for a further request. It may have been lost while the round stands still.
 const relayRepeatInterval = 2 * time.Second
 
@@ -31,21 +29,30 @@ type Relay struct {
 }
 
 // AddRelay makes TakeRenewals include member without a link. A batch first reads that member's ballots, if this process lacks them.
+// A relay replaces only its own earlier request. The caller limits the rate of each, and so the renewals that go through it.
 func (r *Registrar) AddRelay(member protocol.MemberID, relay Relay) {
 	entry := r.getRegistration(member)
 	others := slices.DeleteFunc(entry.relays, func(held Relay) bool { return held.ID == relay.ID })
-	entry.relays, r.hasDueRenewals = append(others[max(0, len(others)+1-maxRelayCount):], relay), true
+	entry.relays, r.hasDueRenewals = append(others, relay), true
 	if entry.isRelayRequested = true; !entry.hasBallots && len(entry.queue) == 0 {
 		r.AddClaim(Claim{Presentation: Presentation{Member: member, Kind: KindQuery}, isBallotRead: true})
 	}
 }
 
-// selectRelayedNonce prefers the nonce that the member has presented itself, because a faulty relay can forge any other.
-func (entry *registration) selectRelayedNonce() uint64 {
-	if slices.ContainsFunc(entry.relays, func(relay Relay) bool { return signer.AreNoncesRelated(relay.LogNonce, entry.ownerNonce) }) && entry.ownerNonce != 0 {
-		return entry.ownerNonce
+// selectRelayedNonces returns one or two of the nonces that the relays name. A faulty relay can forge any, so the first is the one that the member
+// has presented itself. The member may have rebooted since, so a random other one follows.
+func (r *Registrar) selectRelayedNonces(entry *registration) (nonces []uint64) {
+	presented := cmp.Or(entry.ownerNonce, entry.record)
+	others := slices.DeleteFunc(slices.Clone(entry.relays), func(relay Relay) bool {
+		return presented >= signer.MinLogNonce && presented <= relay.LogNonce && signer.AreNoncesRelated(presented, relay.LogNonce)
+	})
+	if len(others) < len(entry.relays) {
+		nonces = append(nonces, presented)
 	}
-	return entry.relays[len(entry.relays)-1].LogNonce
+	if len(others) > 0 {
+		nonces = append(nonces, others[r.random.IntN(len(others))].LogNonce)
+	}
+	return nonces
 }
 
 // ListRelays returns the members through which a signed renewal for member goes, besides its link.
@@ -78,7 +85,7 @@ func (r *Registrar) RequestRenewal(claim Claim) {
 }
 
 // TakeRenewals returns the reservations up to lastRound that are due: those of RequestRenewal, and one for each owner in each interval of rounds.
-// offset spreads the renewals that one member receives over the interval. It returns at most maxSignatureCount that need a signature.
+// offset spreads the renewals that one member receives over the interval. It returns signed ones for at most maxSignatureCount members.
 func (r *Registrar) TakeRenewals(now time.Duration, lastRound, interval uint64, offset, maxSignatureCount int) (renewals []Renewal) {
 	if !r.hasDueRenewals && lastRound == r.renewedRound {
 		return nil
@@ -96,7 +103,7 @@ func (r *Registrar) TakeRenewals(now time.Duration, lastRound, interval uint64, 
 		case entry.ownerID != 0 && isDue(entry.renewedRound):
 			renewal.LogNonce, renewal.NeedsSignature = entry.ownerNonce, entry.hasRemoteSigner
 		case len(entry.relays) > 0 && (isDue(entry.relayedRound) || isRepeatDue) && len(r.ListRelays(now, entry.member)) > 0:
-			renewal.LogNonce, renewal.NeedsSignature, isRelayed = entry.selectRelayedNonce(), true, true
+			renewal.NeedsSignature, isRelayed = true, true
 		default:
 			continue
 		}
@@ -104,16 +111,20 @@ func (r *Registrar) TakeRenewals(now time.Duration, lastRound, interval uint64, 
 			r.hasDueRenewals = true
 			continue
 		}
+		nonces := []uint64{renewal.LogNonce}
 		switch entry.renewalClaim = nil; {
 		case isRelayed:
+			nonces = r.selectRelayedNonces(entry)
 			entry.relayedRound, entry.relayedAt, entry.isRelayRequested = lastRound, now, false
 		case renewal.LogNonce == entry.ownerNonce:
 			entry.renewedRound = lastRound
 		}
 		// A link can look open while its route is broken, so the relayed renewal follows in the next call.
 		r.hasDueRenewals = r.hasDueRenewals || !isRelayed && len(entry.relays) > 0
-		renewal.Reservation = r.ReserveRounds(entry.member, renewal.LogNonce, lastRound)
-		renewals = append(renewals, renewal)
+		for _, logNonce := range nonces {
+			renewal.LogNonce, renewal.Reservation = logNonce, r.ReserveRounds(entry.member, logNonce, lastRound)
+			renewals = append(renewals, renewal)
+		}
 	}
 	return renewals
 }

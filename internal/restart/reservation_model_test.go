@@ -2,6 +2,7 @@ package restart
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -231,6 +232,39 @@ func findSharedRound(memberCount int, mutation string, isAtRisk bool) (counterex
 		}
 	}
 	return "", stateCount
+}
+
+// A relay can replay, reorder or withhold the renewals of a member, and request them for any nonce, which the search covers as queries of a third log.
+// The search gives a log one reservation of each peer. That covers relays if no sequence of reservations permits a round that none of them permits.
+func TestModelGainsNoRoundFromReplayedReservations(t *testing.T) {
+	t.Parallel()
+	var reservations []protocol.Reservation
+	for index := range uint64(3 * (maxModelBallot + 1)) {
+		reservations = append(reservations, protocol.Reservation{LastRound: 1 + index%3, RivalBallot: index / 3})
+	}
+	state, count := newGenesisFence(4, new(fakeLog)).state, len(reservations)
+	// With isRead, the fence computes its last round after each reservation, and otherwise only at the end.
+	computeLastRound := func(ballot uint64, isRead bool, sequence ...protocol.Reservation) uint64 {
+		fence := NewFence(state, new(fakeLog), 0)
+		fence.reservations.setBallot(ballot)
+		fence.AddReservation(1, protocol.Reservation{LastRound: math.MaxUint64})
+		for _, reservation := range sequence {
+			if fence.AddReservation(2, reservation); isRead {
+				fence.GetWindow()
+			}
+		}
+		return fence.GetWindow().LastReserved.Round
+	}
+	for ballot := range uint64(maxModelBallot + 1) {
+		for index := range 2 * count * count * count {
+			sequence := []protocol.Reservation{reservations[index%count], reservations[index/count%count], reservations[index/count/count%count]}
+			var expectedMaxRound uint64
+			for _, reservation := range sequence {
+				expectedMaxRound = max(expectedMaxRound, computeLastRound(ballot, false, reservation))
+			}
+			require.LessOrEqual(t, computeLastRound(ballot, index >= count*count*count, sequence...), expectedMaxRound, "ballot=%d sequence=%+v", ballot, sequence)
+		}
+	}
 }
 
 func TestModelReservesNoRoundForTwoLogs(t *testing.T) {

@@ -24,6 +24,8 @@ type peerRecord struct {
 	awaited wire.AwaitedVotes
 	// nextRenewalRound paces the peer's signed renewals, and directLastRound is from the latest reservation on its link.
 	nextRenewalRound, directLastRound uint64
+	// forwarding paces the peer's requests that this member passes on as a relay.
+	forwarding admission.Pacer
 }
 
 // isLatest reports whether received is of the current member set, and held is not of a later round in it.

@@ -21,6 +21,7 @@ const (
 	relayCount           = 2
 	relayLifetime        = 4 * time.Second
 	// A relay passes a request on to maxRelayTargetCount members, and one request in each relayForwardingCost, after a burst of a second.
+	// It passes on no more of one requester than an honest one sends.
 	maxRelayTargetCount = 4
 	relayForwardingCost = 30 * time.Millisecond
 )
@@ -55,13 +56,14 @@ func (r *Recovery) requestRelays() {
 
 // HandleRelayRequest passes on a request of sender, or notes one that sender has passed on.
 func (r *Recovery) HandleRelayRequest(sender *local.Peer, request *wire.ReservationRelay) {
-	m, own := r.member, &r.relaying
+	m, own, senderPacer := r.member, &r.relaying, &r.peers.GetState(sender).forwarding
 	switch {
 	case request.Requester == m.Self.ID || m.Verifier.MemberSet.FindMember(request.Requester) == nil && request.Requester != sender.ID:
 	case request.Requester != sender.ID:
 		r.registrar.AddRelay(request.Requester, restart.Relay{ID: sender.ID, LogNonce: request.LogNonce, ExpiresAt: m.Now.Monotonic + relayLifetime})
-	case own.forwarding.GetBacklog(m.Now.Monotonic) < time.Second:
+	case own.forwarding.GetBacklog(m.Now.Monotonic) < time.Second && senderPacer.GetBacklog(m.Now.Monotonic) < relayRequestInterval:
 		own.forwarding.ChargeCost(m.Now.Monotonic, relayForwardingCost)
+		senderPacer.ChargeCost(m.Now.Monotonic, relayRequestInterval)
 		isTarget := func(peer *local.Peer) bool {
 			_, isListed := slices.BinarySearch(request.Targets, peer.ID)
 			return isListed && peer != sender

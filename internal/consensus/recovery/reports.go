@@ -82,7 +82,7 @@ func (r *Recovery) SendReport(result signer.UnloggedResult) {
 	m := r.member
 	recipients := []*local.Peer{m.GetPeer(report.Requester)}
 	for _, relay := range r.registrar.ListRelays(m.Now.Monotonic, report.Requester) {
-		if report.Nonce == 0 {
+		if report.Nonce == 0 && signer.AreNoncesRelated(relay.LogNonce, report.LogNonce) {
 			recipients = append(recipients, m.GetPeer(relay.ID))
 		}
 	}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// brokenRoute is a bare quorum in which the two ends have no route to each other. The liars vote, but relay nothing.
+type brokenRoute struct {
+	*Simulation
+	ends, liars, relays []*member
+}
+
+// breakRouteInBareQuorum restarts the second end after the route has broken, if isEndRestarted.
+func breakRouteInBareQuorum(t *testing.T, memberCount int, isEndRestarted bool) brokenRoute {
+	s := startHealthyCluster(t, 1, memberCount)
+	coordinator, liarCount := s.getCoordinator(), protocol.ComputeFaultLimit(memberCount)
+	others := s.listMembers(func(m *member) bool { return m != coordinator })
+	route := brokenRoute{s, others[:2], others[2 : 2+liarCount], append([]*member{coordinator}, others[2+liarCount:s.oracle.quorumSize-1]...)}
+	s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+		return min(from, to) == route.ends[0].id && max(from, to) == route.ends[1].id
+	}})
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+		_, isRequest := message.Body.(*wire.ReservationRelay)
+		_, isRenewal := message.Body.(*protocol.RoundReport)
+		return (isRequest || isRenewal) && slices.Contains(route.liars, s.members[from])
+	}})
+	if isEndRestarted {
+		route.ends[1].killProcesses(false)
+		route.ends[1].ensureProcess()
+		requireResumption(t, route.ends[1])
+	}
+	for _, m := range others[s.oracle.quorumSize-1:] {
+		m.killProcesses(false)
+	}
+	return route
+}
+
+func (s brokenRoute) repeatAttack(interval time.Duration, sendRequests func()) {
+	sendRequests()
+	s.schedule(interval, func() { s.repeatAttack(interval, sendRequests) })
+}
+
+// forgeRequests has the liars claim to relay requests of the first end, each with a nonce of its own.
+func (s brokenRoute) forgeRequests() {
+	for _, liar := range s.liars {
+		s.ends[1].processes[0].scheduleDelivery(liar.id, &wire.Message{Body: &wire.ReservationRelay{Requester: s.ends[0].id, LogNonce: uint64(liar.id+1) << 50}})
+	}
+}
+
+// floodRelays has the liars ask each honest relay to pass their own requests on to both ends.
+func (s brokenRoute) floodRelays() {
+	for _, liar := range s.liars {
+		request := &wire.ReservationRelay{Requester: liar.id, LogNonce: liar.processes[0].signer.GetLogNonce(), Targets: []protocol.MemberID{s.ends[0].id, s.ends[1].id}}
+		for _, relay := range s.relays {
+			relay.processes[0].scheduleDelivery(liar.id, &wire.Message{Body: request})
+		}
+	}
+}
+
+// countMissedSlots returns how many of slotCount slots get no batch, once the relays have had 10 s to start.
+func (s brokenRoute) countMissedSlots(t *testing.T, slotCount uint64) uint64 {
+	s.runFor(10 * time.Second)
+	expectedCount := s.oracle.getCommittedCount() + slotCount
+	s.runFor(time.Duration(slotCount) * s.getPeriod())
+	requireNoViolation(t, s.Simulation)
+	return expectedCount - s.oracle.getCommittedCount()
+}
+
+func TestLiarsDisplaceNoHonestRelay(t *testing.T) {
+	for _, isEndRestarted := range []bool{false, true} {
+		s := breakRouteInBareQuorum(t, 7, isEndRestarted)
+		s.repeatAttack(20*time.Millisecond, s.forgeRequests)
+		require.Zero(t, s.countMissedSlots(t, 40), "isEndRestarted=%t\n%s", isEndRestarted, s.describeMembers())
+	}
+}
+
+func TestFloodOfFewLiarsBlocksNoRelay(t *testing.T) {
+	s := breakRouteInBareQuorum(t, 7, false)
+	s.repeatAttack(10*time.Millisecond, s.floodRelays)
+	require.Zero(t, s.countMissedSlots(t, 40), s.describeMembers())
+}
+
+// Expected failure: the liars send their requests just before those of the first end, and so use up each honest relay's request budget at the second.
+func TestKnownIssueManyLiarsFloodRelays(t *testing.T) {
+	t.Parallel()
+	countMissedSlots := func(isFlooded bool) uint64 {
+		s, floodedAt := breakRouteInBareQuorum(t, 61, false), time.Duration(0)
+		s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+			if _, isRequest := message.Body.(*wire.ReservationRelay); isFlooded && isRequest && from == s.ends[0].id && s.now > floodedAt {
+				floodedAt = s.now
+				s.floodRelays()
+			}
+			return false
+		}})
+		return s.countMissedSlots(t, 10)
+	}
+	require.Zero(t, countMissedSlots(false), "control: no flood")
+	knownissue.RequireReproduced(t, countMissedSlots(true) > 0)
+}
