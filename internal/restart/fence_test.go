@@ -135,7 +135,22 @@ func TestBallotExceedsThatOfSingleMemberWithinLimit(t *testing.T) {
 	for range 100_000 {
 		ballot = fence.SelectBallot(ballot)
 	}
-	require.True(t, IsBallotPlausible(ballot, fence.state.Round))
+	require.True(t, IsBallotPlausible(ballot, fence.state.GetPosition()))
+}
+
+// The change replaces two of the first log's witnesses, so the second log shares only the liars with it. One of those has raised the first log's ballot.
+func TestBallotOfNextSetSupersedesRaisedOne(t *testing.T) {
+	const firstNonce, secondNonce = 1 << 40, 1 << 50
+	first, second := newGenesisFence(7, new(fakeLog)), newGenesisFence(7, new(fakeLog))
+	first.state.Round, second.state.Round = 38, 41
+	second.state.Verifier.MemberSet.Number = 1
+	first.AddReply(1, Reply{Round: 38, Reservation: protocol.Reservation{RivalBallot: math.MaxUint64}})
+	firstBallot, secondBallot := first.SelectBallot(0), second.SelectBallot(0)
+	outcome := Presentation{LogNonce: secondNonce, Kind: KindRequest, Ballot: secondBallot}.ComputeOutcome(signer.RecordEmpty, signer.LogMaximum{})
+	_, rivalBallot := outcome.Ballots.GetValues(firstNonce)
+	require.True(t, isSuperseded(firstBallot, rivalBallot), "a witness of the second log reserves rounds for both")
+	require.True(t, IsBallotPlausible(secondBallot, second.state.GetPosition()))
+	require.False(t, IsBallotPlausible(secondBallot, first.state.GetPosition()))
 }
 
 // A rival whose ballot lies between the two may sign in the rounds that a witness has reserved for it, unless the old ballot has reserved them too.

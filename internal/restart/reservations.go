@@ -25,6 +25,8 @@ const (
 	maxRenewalInterval = 48
 	// A ballot is at least the round of its request shifted by ballotShift, so that it exceeds those of earlier rounds.
 	ballotShift = 16
+	// Each member set adds ballotRoundsPerSet to that round. Witnesses of two sets may share no honest member, so a later set's ballots must exceed every plausible earlier one.
+	ballotRoundsPerSet = 1 << 20
 	// The claim of a single member raises a ballot to that of claimedRoundCount rounds ahead, and from there by maxBallotStep in each request.
 	claimedRoundCount, maxBallotStep = 4, 16
 	// maxBallotLead is the number of rounds by which a ballot may be ahead of its receiver. It bounds the time for which a compromised node can lock its member out.
@@ -53,8 +55,14 @@ func ComputeLastReservedRound(trust *protocol.TrustStore, setNumber uint32, vote
 	return round + CountReservedRounds(trust.GetSetSummary(setNumber).MemberCount)
 }
 
-// IsBallotPlausible reports whether a member in round may accept ballot.
-func IsBallotPlausible(ballot, round uint64) bool { return ballot>>ballotShift <= round+maxBallotLead }
+func computeBallotRound(position signer.Position) uint64 {
+	return uint64(position.SetNumber)*ballotRoundsPerSet + position.Round
+}
+
+// IsBallotPlausible reports whether a member at position may accept ballot.
+func IsBallotPlausible(ballot uint64, position signer.Position) bool {
+	return ballot>>ballotShift <= computeBallotRound(position)+maxBallotLead
+}
 
 // isSuperseded reports whether a rival with rivalBallot may have had witnesses after the log with ballot.
 func isSuperseded(ballot, rivalBallot uint64) bool {
@@ -201,9 +209,10 @@ func (f *Fence) IsReservedForRival(position signer.Position) bool {
 // SelectBallot returns the ballot of a fencing request. previous is that of the latest one, or 0.
 func (f *Fence) SelectBallot(previous uint64) uint64 {
 	rivals := f.reservations.listFields(func(reservation protocol.Reservation) uint64 { return reservation.RivalBallot })
-	ballot := max(previous, f.state.Round<<ballotShift, selectHighest(rivals, protocol.ComputeFaultLimit(f.state.Verifier.GetMemberCount())+1)+1)
+	round := computeBallotRound(f.state.GetPosition())
+	ballot := max(previous, round<<ballotShift, selectHighest(rivals, protocol.ComputeFaultLimit(f.state.Verifier.GetMemberCount())+1)+1)
 	if highest := selectHighest(rivals, 1); highest >= ballot {
-		return min(highest, max(ballot+maxBallotStep, (f.state.Round+claimedRoundCount)<<ballotShift)) + 1
+		return min(highest, max(ballot+maxBallotStep, (round+claimedRoundCount)<<ballotShift)) + 1
 	}
 	return ballot
 }

@@ -115,7 +115,7 @@ func (r *Recovery) exchangeNonces() {
 // queueRequest has message, which has the fields of request, answered once its nonce is recorded.
 func (r *Recovery) queueRequest(sender *local.Peer, request *wire.RecoveryRequest, message wire.Body) {
 	presentation := restart.Presentation{Member: sender.ID, LogNonce: request.LogNonce, Kind: restart.KindQuery}
-	if restart.IsBallotPlausible(request.Ballot, r.member.Round) {
+	if restart.IsBallotPlausible(request.Ballot, r.member.GetPosition()) {
 		presentation.Kind, presentation.Ballot = restart.GetRequestKind(request.IsFencing), request.Ballot
 	}
 	r.queueClaim(sender, restart.Claim{Presentation: presentation, Claimant: request.Claimant, Message: message})
