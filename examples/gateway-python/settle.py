@@ -99,7 +99,10 @@ def settle_payments(gateway, payments, ledger_path):
     status, ledger, keys = gateway.fetch_json("/v1/status"), load_ledger(ledger_path), list(payments)
     if status["state"] == "catching-up":
         raise ConnectionError("gateway is catching up")
-    first_saved_batch = 0
+    if "member" not in ledger:  # Keys are unique only for one member id, and a firm that leaves and joins gets another.
+        ledger["member"] = status["member"]
+        save_ledger(ledger_path, ledger)
+    has_same_member, first_saved_batch = ledger["member"] == status["member"], 0
     if "next_batch" not in ledger:
         ledger["first_batch"] = ledger["next_batch"] = status["first_batch"]
         first_saved_batch = status["applied_batch"]  # The gateway may prune an earlier position before the next run.
@@ -108,11 +111,12 @@ def settle_payments(gateway, payments, ledger_path):
         sys.exit(f"the payments file does not start with the ledger's settled_count={ledger['settled_count']} payments, expected a file that only grows")
 
     def is_complete():
-        return ledger["settled_count"] == len(keys) and ledger["next_batch"] > status["applied_batch"]
+        return (ledger["settled_count"] == len(keys) or not has_same_member) and ledger["next_batch"] > status["applied_batch"]
 
     # The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
     with gateway.send_request(f"/v1/stream?from_batch={ledger['next_batch']}") as stream:
-        post_payments(gateway, payments, ledger)
+        if has_same_member:
+            post_payments(gateway, payments, ledger)
         is_settled, save_time = is_complete(), 0
         while not is_settled:
             line = json.loads(stream.readline())
@@ -125,11 +129,14 @@ def settle_payments(gateway, payments, ledger_path):
                     save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
             elif line["type"] == "entry":
                 apply_entry(ledger, line)
-                if line["member"] == status["member"] and ledger["settled_count"] < len(keys) and line["key"] == keys[ledger["settled_count"]]:
+                if line["member"] == ledger["member"] and ledger["settled_count"] < len(keys) and line["key"] == keys[ledger["settled_count"]]:
                     if line["data"] != payments[line["key"]].hex():
                         sys.exit(f"key={line['key']} is final with data={line['data']}, expected {payments[line['key']].hex()}")
                     ledger.update(settled_count=ledger["settled_count"] + 1, settled_batch=line["batch"], settled_index=line["index"])
 
+    if not has_same_member:
+        sys.exit(f"the gateway has member={status['member']}, expected the ledger's member={ledger['member']}; "
+                 f"if that is this firm's former id and has left before next_batch={ledger['next_batch']}, write the new id into the ledger")
     if ledger.get("settled_batch", 0) >= status["first_batch"]:
         print(json.dumps(gateway.fetch_json(f"/v1/batches/{ledger['settled_batch']}/entries/{ledger['settled_index']}/proof?wait=20s")))
 

@@ -64,6 +64,8 @@ type orderState struct {
 	publishedAt  time.Time
 	hasRefreshed bool
 	hasTimedOut  bool
+	// isSole is set while soleGatewayFileName may exist.
+	isSole bool
 	// cursor is the member's. Since advancedAt it is unchanged, and this gateway holds entries for draining.
 	cursor     uint64
 	advancedAt time.Time
@@ -95,6 +97,7 @@ func (gateway *gateway) loadOrderState() error {
 // applyOrderState follows the first SetRecord.
 func (gateway *gateway) applyOrderState() {
 	order := gateway.order
+	gateway.loadSoleMarker()
 	if order.startRecord = *gateway.identity.record; order.startRecord.Address != gateway.config.PeerAddress {
 		order.abandoned = replaceRecord(order.abandoned, order.startRecord) // The directory has moved, and its entries with it.
 	}
@@ -122,6 +125,9 @@ func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.Ow
 		gateway.HoldsRuns.Store(order.settledBatch == 0 && (!order.hasRefreshed || len(order.predecessors) > 0))
 		if !state.isResuming && !gateway.IsSuperseded.Load() {
 			gateway.AwaitsPredecessor.Store(len(order.predecessors) > 0 || gateway.awaitsPeers())
+			if order.hasRefreshed && len(order.predecessors) == 0 && own.Role == peer.RoleActive {
+				gateway.createSoleMarker()
+			}
 		}
 		gateway.publishOrderRefusal(order, order.hasTimedOut && !state.isResuming)
 	}
@@ -133,10 +139,10 @@ func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.Ow
 	}
 }
 
-// awaitsPeers reports whether too few peers have answered to rule out an unknown earlier gateway, and the firm has not abandoned those.
+// awaitsPeers reports whether too few peers have answered to rule out an unknown earlier gateway, unless there can be none or the firm has abandoned it.
 func (gateway *gateway) awaitsPeers() bool {
 	order := gateway.order
-	return !order.hasRefreshed && (!order.hasTimedOut || !gateway.config.AbandonsEarlierGateways)
+	return !order.hasRefreshed && (!order.hasTimedOut || !order.isSole && !gateway.config.AbandonsEarlierGateways)
 }
 
 // addOtherGateways records the gateway that has displaced this one, or those that this one has displaced.
@@ -250,7 +256,7 @@ func (gateway *gateway) publishOrderRefusal(order *orderState, isOverdue bool) {
 			strings.Join(addresses, " and the one at peer_address="), abandonAdvice)
 	} else if isOverdue && gateway.awaitsPeers() && !gateway.IsSuperseded.Load() {
 		refusal = fmt.Errorf("fewer than %d other members' gateways have answered since the start, with peer_count=%d, so new entries could overtake those of an unknown earlier gateway; "+
-			"check bootstrap_addresses and the peer port, or wait for more gateways", gateway.Peers.CountRequiredAnswers(), gateway.Peers.CountPeers())
+			"check bootstrap_addresses and the peer port, or wait until more gateways run this release", gateway.Peers.CountRequiredAnswers(), gateway.Peers.CountPeers())
 	}
 	if refusal == nil {
 		gateway.OrderRefusal.Store(nil)

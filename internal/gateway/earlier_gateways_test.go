@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -367,6 +368,30 @@ func TestGatewayThatSignsLateIsAwaitedAtNextFailover(t *testing.T) {
 		first.stopGateway()
 		second.startGateway()
 		second.requireWaitsFor(first)
+	})
+}
+
+func TestGatewayThatSignsAgainRanksAfterThoseThatItDisplaces(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		third := second.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		expected := slices.Concat(first.postBacklog("a"), first.postBacklog("b"), first.postBacklog("c"), first.postBacklog("d"))
+		// The first gateway loses each race for the node's signature of a run.
+		first.nodeDelay.Store(int64(period / 10))
+		first.stopGateway()
+		// The second gateway pauses after its first record, while the first one restarts.
+		pause := sync.OnceFunc(func() { time.Sleep(8 * period) })
+		second.config.Testing.WrapHandler = func(_ peer.Route, handler peer.Handler) peer.Handler { pause(); return handler }
+		second.startGateway()
+		time.Sleep(2 * period)
+		first.startGateway()
+		c.waitUntil("the second gateway is ready", second.isReady)
+		expected = append(expected, second.postKey("later"))
+		c.startAndWait(third)
+		require.NotZero(c, first.getStatus().PendingCount)
+		c.checkDrain(first, second, expected)
 	})
 }
 

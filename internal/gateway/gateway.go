@@ -247,11 +247,26 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	return nil
 }
 
+// findReplacementBatch returns the member's first batch if its admission has also removed a member, which may be the same firm, and otherwise 0.
+func (gateway *gateway) findReplacementBatch() uint64 {
+	for _, handover := range gateway.config.Node.GetTrustStore().ListHandovers() {
+		lastBatch := handover.Certificate.Header.Batch
+		hasMember := func(batch uint64) bool {
+			return gateway.Chain.FindVerifier(batch).MemberSet.FindMember(gateway.Member) != nil
+		}
+		if len(handover.Update.Removed) > 0 && !hasMember(lastBatch) && hasMember(lastBatch+1) {
+			return lastBatch + 1
+		}
+	}
+	return 0
+}
+
 func (gateway *gateway) openStores() (err error) {
 	config, testing := &gateway.config, &gateway.config.Testing
 	if gateway.Queue, err = queue.Open(queue.Options{
 		Directory: config.DataDirectory, Member: gateway.Member, ReportFailure: func(err error) { gateway.ReportFailure(core.OperationDisk, err) },
 		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
+		MinKeyFloorBatch: gateway.findReplacementBatch(),
 	}); err != nil {
 		return fmt.Errorf("open the queue: %w", err)
 	}

@@ -186,3 +186,24 @@ func TestRestartedFormerMemberProvesItsLastEntries(t *testing.T) {
 		leaver.checkProofs(leaver.readStream(fmt.Sprint("from_batch=", handoverBatch-8), handoverBatch-2))
 	})
 }
+
+func TestJoinerRefusesRetryOfFirmThatItMayReplace(t *testing.T) {
+	const handoverBatch = 12
+	for _, leaving := range [][]protocol.MemberID{{3}, nil} {
+		t.Run(fmt.Sprint("leaving=", leaving), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{JoinCount: 1, Leaving: leaving}}}, func(c *cluster) {
+				for _, f := range c.firms {
+					f.startGateway()
+				}
+				joiner := c.firms[4]
+				c.waitUntil("the joiner is ready", joiner.isReady)
+				if joiner.firstAttemptBatch = new(uint64(handoverBatch)); leaving != nil {
+					require.Equal(c, document.ProblemKeyExpired, joiner.postNewEntries(1, 1))
+					require.EqualValues(c, handoverBatch+1, joiner.getStatus().KeyFloorBatch)
+					*joiner.firstAttemptBatch++
+				}
+				require.Empty(c, joiner.postNewEntries(1, 1))
+			})
+		})
+	}
+}

@@ -85,8 +85,10 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 			// It signs and leads from now on. It keeps its rank and takes no entries until it has drained, because the successor may return.
 			gateway.IsSuperseded.Store(false)
 		}
-		if !gateway.hasPublished() && !state.isResuming && !gateway.IsSuperseded.Load() {
-			gateway.processID = peer.NewProcessID(batch.Number) // Another gateway may have started since this one.
+		if (!gateway.hasPublished() || !isOwnRecord) && !state.isResuming && !gateway.IsSuperseded.Load() {
+			// Another gateway may have started since this one, which must rank after each that it displaces.
+			gateway.processID = peer.NewProcessID(batch.Number)
+			gateway.AwaitsPredecessor.Store(true)
 		}
 		gateway.trackEarlierGateways(state, records, isRefreshed)
 		if role, isDue := gateway.selectRole(state, batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
@@ -177,6 +179,9 @@ func (gateway *gateway) selectRole(state *recordState, batch *chain.Batch, recor
 }
 
 func (gateway *gateway) publishRecord(ctx context.Context, state *recordState, batch *chain.Batch, role peer.Role) error {
+	if role != peer.RoleActive {
+		gateway.removeSoleMarker()
+	}
 	renewed, err := gateway.signIdentity(ctx, batch, role)
 	if err != nil {
 		return err
@@ -207,6 +212,7 @@ func (gateway *gateway) reportStop(ctx context.Context) {
 		gateway.Peers.AnnounceRecord(ctx, last)
 		return
 	}
+	gateway.removeSoleMarker()
 	// The node signs one record for each batch, and another gateway of the member may have asked first.
 	for batch := range gateway.Chain.IterateLatest(ctx) {
 		if report.Batch = batch.Number; batch.Number > last.Batch && !errors.As(gateway.announceReport(ctx, report), new(*document.Problem)) {

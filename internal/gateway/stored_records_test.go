@@ -146,6 +146,72 @@ func TestGatewayWithoutPeersTakesEntriesOnlyIfEarlierOnesAreAbandoned(t *testing
 	})
 }
 
+func TestRestartWithoutPeersTakesEntriesUnlessGatewayHasReported(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.firms[3]
+		c.startAndWait(c.firms...)
+		c.firms[1].stopGateway()
+		c.firms[2].stopGateway()
+		for range 2 {
+			require.Empty(c, f.postNewEntries(1, 1))
+			f.stopGateway()
+			c.startAndWait(f)
+		}
+		c.startAndWait(c.firms[1], c.firms[2])
+		c.checkStreams()
+		c.firms[1].stopGateway()
+		c.firms[2].stopGateway()
+		f.stopGateway()
+		f.startGateway()
+		f.requireWaitsForPeers()
+	})
+}
+
+func TestSupersededGatewayThatRestartsWithoutPeersTakesNoEntry(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		c.startAndWait(second)
+		for _, f := range []*firm{second, c.firms[1], c.firms[2], first} {
+			f.refuseSignatures(1)
+			f.stopGateway()
+		}
+		require.NoError(c, os.Remove(filepath.Join(first.config.DataDirectory, "earlier_gateways")))
+		c.firms[0].stopGateway()
+		require.NoError(c, os.Remove(filepath.Join(c.firms[0].config.DataDirectory, "peer_records")))
+		c.firms[0].startGateway()
+		first.startGateway()
+		first.requireWaitsForPeers()
+	})
+}
+
+func TestOnlyUsedDirectoryTrustsPeersOfEarlierRelease(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		var isEarlierRelease atomic.Bool
+		for _, f := range c.firms[:3] {
+			f.config.Testing.WrapHandler = func(route peer.Route, handler peer.Handler) peer.Handler {
+				return func(ctx context.Context, request *peer.Request) ([]byte, error) {
+					if emptyList := []byte{0, 0}; isEarlierRelease.Load() && strings.Contains(fmt.Sprint(route), "records") && request.BodySize <= len(emptyList) {
+						return emptyList, nil
+					}
+					return handler(ctx, request)
+				}
+			}
+		}
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		first.stopGateway()
+		isEarlierRelease.Store(true)
+		c.startAndWait(first)
+		first.postBacklog("a")
+		first.stopGateway()
+		second.startGateway()
+		second.requireWaitsForPeers()
+	})
+}
+
 // With 7 members, two groups of f+1 peers need not share one.
 func TestGatewayWithHalfOfItsPeersTakesNoEntry(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 7}, func(c *cluster) {

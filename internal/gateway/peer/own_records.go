@@ -108,7 +108,8 @@ func (network *Network) isAwaitedAfterRemoval(sender *Record) bool {
 func (network *Network) SetSettledBatch(batch uint64) { network.settledBatch.Store(batch) }
 
 // RefreshOwnRecords asks the connected peers for the records of this member, and reports whether CountRequiredAnswers of them have answered before ctx ends.
-// An answer counts only if it shows that the peer has stored this gateway's record or a later one, or if it is empty, like those of commit a5c6ce3f.
+// An answer counts only if it shows that the peer has stored this gateway's record or a later one.
+// Commit a5c6ce3f answers with no record, which suffices only after SetSettledBatch: it refuses the former record of a superseded gateway, but hides all from a new one.
 func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
 	requiredCount := network.CountRequiredAnswers()
 	return network.CountPeers() >= requiredCount && network.exchangeWithPeers(ctx, nil, false) == requiredCount
@@ -151,7 +152,7 @@ func (network *Network) exchangeWithPeers(ctx context.Context, records recordLis
 			requestCount++
 			go func() {
 				received, isAnswered := network.exchangeRecords(ctx, link.transport, active.Address, records)
-				answered <- isAnswered && (dialsPeers || len(received) == 0 || slices.ContainsFunc(received, isCurrent))
+				answered <- isAnswered && (dialsPeers || len(received) == 0 && network.settledBatch.Load() > 0 || slices.ContainsFunc(received, isCurrent))
 			}()
 		}
 	}

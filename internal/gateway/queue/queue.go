@@ -36,8 +36,10 @@ type Options struct {
 	MaxPendingSize  int
 	MaxPendingCount int
 	MaxKeyCount     int
-	SegmentSize     int64
-	FaultHook       diskfault.Hook
+	// MinKeyFloorBatch follows the last batch in which the firm may have had another member id, whose keys the queue lacks.
+	MinKeyFloorBatch uint64
+	SegmentSize      int64
+	FaultHook        diskfault.Hook
 	// ReportFailure, unless it is nil, receives the loss of a file, and failures to write one again.
 	ReportFailure func(error)
 }
@@ -179,9 +181,14 @@ func (queue *Queue) GetSnapshot() Snapshot {
 	defer queue.mutex.Unlock()
 	return Snapshot{
 		AppliedBatch: queue.appliedBatch, Cursor: queue.delivered.cursor, LastTag: queue.delivered.lastTag,
-		Pending: slices.Clip(queue.pending), PendingSize: queue.pendingSize, KeyFloorBatch: queue.delivered.floorBatch,
+		Pending: slices.Clip(queue.pending), PendingSize: queue.pendingSize, KeyFloorBatch: queue.getKeyFloorBatch(),
 		CheckedCursor: max(queue.checkedCursor, queue.delivered.cursor),
 	}
+}
+
+// getKeyFloorBatch requires that the caller holds mutex.
+func (queue *Queue) getKeyFloorBatch() uint64 {
+	return max(queue.delivered.floorBatch, queue.options.MinKeyFloorBatch)
 }
 
 // FindKey returns the position of the entry with key, or false if that is neither pending nor among the remembered keys.
