@@ -22,4 +22,5 @@ Only a proof for each answer closes that, which is `max_age`. As a default it wo
 `health.ClockStaysConfirmedWhileSamplesExpire` and `freshness.UnsampledClockIsConfirmedOnceAMinute` guard the renewals.
 
 **Cost.** A member with an unconfirmed clock stamps a nonce in every period. It asks every peer once when it first has a quorum, and with 300 members about 1.5 a second instead of 0.25 (computed).
-An observer is current about two periods later, and never if no source stamps its nonce, as behind two other observers.
+An observer is current about two periods later, and never if no source serves the time, as behind three other observers, for which a receipt has no room.
+The first version relayed the nonce like a client's, which also excluded the third observer of a chain, and sources of commit 0fbfac0 (`observer.ThirdObserverOfChainBecomesCurrent`).

@@ -26,8 +26,10 @@ const (
 type Config struct {
 	Trust *protocol.TrustStore
 	// Feed supplies the latest batch and the clocks.
-	Feed   *feed.Feed
-	Stamps *stamp.Pool
+	Feed *feed.Feed
+	// Exactly one of Stamps and RequestTime is set. RequestTime returns a verified header that covers a nonce drawn during the call, or nil.
+	Stamps      *stamp.Pool
+	RequestTime func(context.Context) *protocol.Header
 	// IsClockSuspect reports that the wall clock may be slow. It is called concurrently and must not block.
 	// If it is nil, the wall clock is trusted only while a certified nonce confirms it.
 	IsClockSuspect func(now protocol.Instant) bool
@@ -58,7 +60,11 @@ type Tracker struct {
 
 // NewTracker starts no goroutine.
 func NewTracker(config Config) *Tracker {
-	return &Tracker{config: config, wakeProofs: make(chan struct{}, 1)}
+	tracker := &Tracker{config: config, wakeProofs: make(chan struct{}, 1)}
+	if config.Stamps != nil {
+		tracker.config.RequestTime = tracker.requestTimeFromPool
+	}
+	return tracker
 }
 
 func (tracker *Tracker) getParameters() protocol.Parameters {
@@ -179,18 +185,23 @@ func (tracker *Tracker) stampNonce(ctx context.Context) {
 	defer cancel()
 	source := tracker.config.Feed
 	drawnAt := source.ReadClock()
-	request, err := tracker.config.Stamps.AddLeaves(protocol.NewNonceLeaf([]byte(rand.Text())))
-	if err != nil {
-		return
-	}
-	if !channels.WaitForSignal(ctx, request.GetPublished()) {
-		tracker.config.Stamps.CancelRequest(request)
-		return
-	}
-	if header := &request.GetInclusion().Certificate.Header; source.WaitForBatch(ctx, header.Batch) {
+	if header := tracker.config.RequestTime(ctx); header != nil && source.WaitForBatch(ctx, header.Batch) {
 		tracker.recordProof(drawnAt, header.TimeUnixMillis)
 		source.NotifyArchiveChanged()
 	}
+}
+
+// requestTimeFromPool implements Config.RequestTime with Config.Stamps.
+func (tracker *Tracker) requestTimeFromPool(ctx context.Context) *protocol.Header {
+	request, err := tracker.config.Stamps.AddLeaves(protocol.NewNonceLeaf([]byte(rand.Text())))
+	if err != nil {
+		return nil
+	}
+	if !channels.WaitForSignal(ctx, request.GetPublished()) {
+		tracker.config.Stamps.CancelRequest(request)
+		return nil
+	}
+	return &request.GetInclusion().Certificate.Header
 }
 
 // recordProof keeps the later instant, because one header can cover several nonces.

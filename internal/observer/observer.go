@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 			return errors.Join(err, errors.New(config.Directory+" holds a member's checkpoint, expected an empty directory or that of an observer"))
 		}
 		stamps := newRelay(destination, sources)
-		tracker := freshness.NewTracker(freshness.Config{Trust: destination.trust, Feed: destination.feed, Stamps: stamps.pool})
+		tracker := freshness.NewTracker(freshness.Config{Trust: destination.trust, Feed: destination.feed, RequestTime: stamps.requestTime})
 		server := api.NewServer(api.Config{
 			Trust: destination.trust, GenesisDocument: config.Genesis, Feed: destination.feed, Accused: destination.accused,
 			GetStatus: func() api.NodeStatus { return destination.computeStatus(tracker.GetState()) }, RequestProvedAge: tracker.RequestProvedAge,

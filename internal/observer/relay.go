@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
@@ -26,6 +27,8 @@ type relay struct {
 	pool    *stamp.Pool
 	store   *store
 	sources []*source
+	// isRunning is set once runCuts has begun, which follows the comparison of the sources' handovers.
+	isRunning atomic.Bool
 }
 
 func newRelay(destination *store, sources []*source) *relay {
@@ -40,6 +43,7 @@ func newRelay(destination *store, sources []*source) *relay {
 func (r *relay) runCuts(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
+	r.isRunning.Store(true)
 	for cutAt := time.Now(); channels.WaitForDelay(ctx, r.store.getParameters().GetPeriod()/cutCountPerPeriod); {
 		tree := r.pool.CutRelayTree(time.Since(cutAt) >= r.store.getParameters().GetPeriod())
 		if tree == nil {
@@ -48,6 +52,33 @@ func (r *relay) runCuts(ctx context.Context) {
 		cutAt = time.Now()
 		r.stampTree(ctx, tree, &requests)
 	}
+}
+
+// requestTime implements freshness.Config.RequestTime. It asks every source like any client, so it needs no room in a receipt for this observer.
+func (r *relay) requestTime(ctx context.Context) *protocol.Header {
+	if !r.isRunning.Load() {
+		return nil
+	}
+	// A deadline would add the parameter wait, which earlier releases lack.
+	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	var first atomic.Pointer[protocol.Header]
+	var requests sync.WaitGroup
+	for _, s := range r.sources {
+		requests.Go(func() {
+			answer, err := s.client.GetTime(requestContext)
+			if err == nil {
+				certificate := answer.GetCertificate().GetDecoded()
+				if err = s.store.addCertificate(certificate); err == nil && first.CompareAndSwap(nil, &certificate.Header) {
+					cancel()
+				}
+			}
+			s.reportError(requestContext, err)
+		})
+	}
+	requests.Wait()
+	return first.Load()
 }
 
 // stampTree sends the root of tree to the sources, and adds its goroutines to requests.

@@ -2,6 +2,7 @@ package observer_test
 
 import (
 	"context"
+	"encoding/hex"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -24,17 +25,35 @@ import (
 
 const rootsPath = "/v1/stamps/roots"
 
-// parseRoot returns false unless request is a valid one for rootsPath.
-func parseRoot(t *testing.T, request *http.Request) (root protocol.Hash, isRoot bool) {
-	if request.URL.Path != rootsPath {
-		return root, false
+// parseNonce returns false unless request asks for the time.
+func parseNonce(request *http.Request) (leaf protocol.StampLeaf, isTimeRequest bool) {
+	nonce, err := hex.DecodeString(request.URL.Query().Get("nonce"))
+	return protocol.NewNonceLeaf(nonce), err == nil && request.URL.Path == "/v1/time"
+}
+
+func computeStampsRoot(leaf protocol.StampLeaf) protocol.Hash {
+	return protocol.NewStampsTree([]protocol.Hash{leaf.ComputeHash()}).GetRoot()
+}
+
+// sendReceipt requires that the StampsRoot of certificate is computeStampsRoot(leaf).
+func sendReceipt(t *testing.T, response http.ResponseWriter, network *testnet.Network, certificate *protocol.LeaderCertificate, leaf protocol.StampLeaf) {
+	if rendered, err := document.NewCertificate(network.Trust, certificate); assert.NoError(t, err) {
+		_, _ = response.Write(document.Encode(document.NewReceipt(rendered, leaf, protocol.PathChain{{TreeSize: 1}, {TreeSize: 1}})))
 	}
-	body, _ := io.ReadAll(request.Body)
-	parsed, err := document.ParseRootRequest(body)
-	if !assert.NoError(t, err) {
-		return root, false
+}
+
+// Each observer has only the previous one as its source. A receipt has no room for the third.
+func TestThirdObserverOfChainBecomesCurrent(t *testing.T) {
+	t.Parallel()
+	cluster, genesis := startCluster(t)
+	running := startObserver(t, newConfig(t, genesis, cluster.Members[0].APIURL))
+	for range 2 {
+		running = startObserver(t, newConfig(t, genesis, running.url))
 	}
-	return *parsed.Root, true
+	waitUntil(t, func(attempt *assert.CollectT) {
+		_, err := running.GetLatestBatch(t.Context())
+		require.NoError(attempt, err)
+	})
 }
 
 func TestPaddedPathsDoNotDenyChainedReceipts(t *testing.T) {
@@ -44,40 +63,42 @@ func TestPaddedPathsDoNotDenyChainedReceipts(t *testing.T) {
 	source := startSource(t, network, network.BuildChain(1, setTime))
 	const paddingCount = 5
 	paddedSent := make(chan struct{})
-	var nonceRoot atomic.Pointer[protocol.Hash]
-	// Batch 2 covers the observer's own nonce. Batch 3 covers the client's root at leaf 0, and the padded root at leaf 1.
+	var firstNonce atomic.Pointer[protocol.StampLeaf]
+	buildChain := func(thirdStampsRoot protocol.Hash) []*protocol.LeaderCertificate {
+		return network.BuildChain(3, func(header *protocol.Header) {
+			if setTime(header); header.Batch > 1 {
+				header.StampsRoot = []protocol.Hash{computeStampsRoot(*firstNonce.Load()), thirdStampsRoot}[header.Batch-2]
+			}
+		})
+	}
+	// Batch 2 covers the observer's first nonce. Batch 3 covers the root at leaf 0, and the padded root at leaf 1.
 	startStamping := func(leafIndex int) string {
 		return startFilter(t, source.URL, func(response http.ResponseWriter, request *http.Request) bool {
-			root, isRoot := parseRoot(t, request)
-			if !isRoot {
+			if leaf, isTimeRequest := parseNonce(request); isTimeRequest && firstNonce.CompareAndSwap(nil, &leaf) {
+				sendReceipt(t, response, network, buildChain(protocol.Hash{})[1], leaf)
+				return true
+			}
+			if request.URL.Path != rootsPath {
 				return false
 			}
-			nonceRoot.CompareAndSwap(nil, &root)
-			roots := []protocol.Hash{root, root}
+			body, _ := io.ReadAll(request.Body)
+			parsed, err := document.ParseRootRequest(body)
+			if !assert.NoError(t, err) {
+				return false
+			}
+			roots := []protocol.Hash{*parsed.Root, *parsed.Root}
 			for range paddingCount {
 				roots[1] = protocol.LeafRoot.HashLeaf(roots[1])
 			}
-			nonceTree, tree := protocol.NewStampsTree([]protocol.Hash{*nonceRoot.Load()}), protocol.NewStampsTree(roots)
-			chain := network.BuildChain(3, func(header *protocol.Header) {
-				setTime(header)
-				switch header.Batch {
-				case 2:
-					header.StampsRoot = nonceTree.GetRoot()
-				case 3:
-					header.StampsRoot = tree.GetRoot()
-				}
-			})
-			if root == *nonceRoot.Load() {
-				_, _ = response.Write(document.Encode(document.NewRootInclusion(chain[1], protocol.PathChain{nonceTree.BuildPath(0)})))
-				return true
-			}
+			tree := protocol.NewStampsTree(roots)
+			certificate := buildChain(tree.GetRoot())[2]
 			if leafIndex == 1 {
 				time.AfterFunc(300*time.Millisecond, func() { close(paddedSent) })
 			} else {
 				channels.WaitForSignal(request.Context(), paddedSent)
 			}
 			paths := append(slices.Repeat(protocol.PathChain{{TreeSize: 1}}, leafIndex*paddingCount), tree.BuildPath(leafIndex))
-			_, _ = response.Write(document.Encode(document.NewRootInclusion(chain[2], paths)))
+			_, _ = response.Write(document.Encode(document.NewRootInclusion(certificate, paths)))
 			return true
 		})
 	}

@@ -120,35 +120,35 @@ func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {
 			header.TimeUnixMillis, header.StampsRoot = times[header.Batch-1], stampsRoots[header.Batch-1]
 		})
 	}
-	// Each pass of the loop below covers the root of one waiting request, and sends it the certificate.
-	type rootRequest struct {
-		tree        *protocol.Tree
+	// Each pass of the loop below covers the nonce of one waiting request, and sends it the certificate.
+	type timeRequest struct {
+		stampsRoot  protocol.Hash
 		certificate chan *protocol.LeaderCertificate
 	}
-	source, requests := startSource(t, network, buildChain()), make(chan rootRequest)
+	source, requests := startSource(t, network, buildChain()), make(chan timeRequest)
 	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startFilter(t, source.URL, func(response http.ResponseWriter, request *http.Request) bool {
-		root, isRoot := parseRoot(t, request)
-		if isRoot {
-			waiting := rootRequest{protocol.NewStampsTree([]protocol.Hash{root}), make(chan *protocol.LeaderCertificate, 1)}
+		leaf, isTimeRequest := parseNonce(request)
+		if isTimeRequest {
+			waiting := timeRequest{computeStampsRoot(leaf), make(chan *protocol.LeaderCertificate, 1)}
 			select {
 			case requests <- waiting:
-				_, _ = response.Write(document.Encode(document.NewRootInclusion(<-waiting.certificate, protocol.PathChain{waiting.tree.BuildPath(0)})))
+				sendReceipt(t, response, network, <-waiting.certificate, leaf)
 			case <-time.After(time.Second):
 				sendUnavailable(response)
 			}
 		}
-		return isRoot
+		return isTimeRequest
 	})))
 	running.waitForStall(t, 1)
 	require.Contains(t, running.fetchAnswer(t, "/v1/batches/9999?allow_stale=true"), "catching-up", "the source may lag")
 	for !strings.Contains(running.fetchAnswer(t, "/v1/batches/9999"), "batch-not-found") {
 		require.Less(t, len(times), epochLength)
-		waiting := rootRequest{protocol.NewStampsTree(make([]protocol.Hash, 1)), make(chan *protocol.LeaderCertificate, 1)}
+		waiting := timeRequest{certificate: make(chan *protocol.LeaderCertificate, 1)}
 		select {
 		case waiting = <-requests:
 		default:
 		}
-		times, stampsRoots = append(times, time.Now().UnixMilli()), append(stampsRoots, waiting.tree.GetRoot())
+		times, stampsRoots = append(times, time.Now().UnixMilli()), append(stampsRoots, waiting.stampsRoot)
 		latest := buildChain()[len(times)-1]
 		source.PublishCertificates(latest)
 		waiting.certificate <- latest
