@@ -82,6 +82,12 @@ One message for all requesters would avoid that, but each liar could then make a
 
 **Cost.** Forged requests can cause two signatures instead of one for each member and renewal.
 
+A model testing relays on real processes found two more stalls of a bare quorum with a broken route, without liars.
+
+- **A remote signer refused every relayed renewal** for a member that had never presented a nonce, because a query would have filled that empty record. A renewal is no reply, so the signer now checks only its ballots (`guard.GuardSignsRelayedRenewalWithoutRecord`).
+- **A restart or pause ends the batches** until the route is repaired, because a recovery needs `q - 1` direct replies, as it did before reserved rounds. This is open (`sim.KnownIssueRestartStallsBareQuorumWithBrokenRoute`).
+  Relayed replies were not built. They would bypass the links by which peers refuse a second process, and a relay could fill an empty record with a false nonce.
+
 ## Lost renewals at a replacement
 
 No safe rule is known without the leaver. Let a second machine have had the leaver and `q - 1` others as witnesses in the unreserved rounds, among them `f` liars. It then has a quorum in the new set.

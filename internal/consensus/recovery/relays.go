@@ -12,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// A quorum needs no route between each two of its members, so one that lacks reservations asks for them through a third.
+// Voting needs no route between each two members of a quorum, so one that lacks reservations asks for them through a third.
 // Those renewals are signed. Nothing else is trusted: a false request only reserves rounds for a log that may not exist.
 
 const (

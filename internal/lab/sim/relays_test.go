@@ -16,6 +16,7 @@ import (
 type brokenRoute struct {
 	*Simulation
 	ends, liars, relays []*member
+	repairRoute         func()
 }
 
 // breakRouteInBareQuorum restarts the second end after the route has broken, if isEndRestarted.
@@ -23,8 +24,8 @@ func breakRouteInBareQuorum(t *testing.T, memberCount int, isEndRestarted bool) 
 	s := startHealthyCluster(t, 1, memberCount)
 	coordinator, liarCount := s.getCoordinator(), protocol.ComputeFaultLimit(memberCount)
 	others := s.listMembers(func(m *member) bool { return m != coordinator })
-	route := brokenRoute{s, others[:2], others[2 : 2+liarCount], append([]*member{coordinator}, others[2+liarCount:s.oracle.quorumSize-1]...)}
-	s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+	route := brokenRoute{s, others[:2], others[2 : 2+liarCount], append([]*member{coordinator}, others[2+liarCount:s.oracle.quorumSize-1]...), nil}
+	route.repairRoute = s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
 		return min(from, to) == route.ends[0].id && max(from, to) == route.ends[1].id
 	}})
 	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
@@ -104,4 +105,15 @@ func TestKnownIssueManyLiarsFloodRelays(t *testing.T) {
 	}
 	require.Zero(t, countMissedSlots(false), "control: no flood")
 	knownissue.RequireReproduced(t, countMissedSlots(true) > 0)
+}
+
+// Expected failure: a recovery needs q-1 direct replies, and only reservations are relayed.
+func TestKnownIssueRestartStallsBareQuorumWithBrokenRoute(t *testing.T) {
+	s := breakRouteInBareQuorum(t, 7, false)
+	require.Zero(t, s.countMissedSlots(t, 10), "control: no restart")
+	s.ends[0].killProcesses(false)
+	s.ends[0].ensureProcess()
+	knownissue.RequireReproduced(t, s.countMissedSlots(t, 40) == 40)
+	s.repairRoute()
+	requireResumption(t, s.ends...)
 }

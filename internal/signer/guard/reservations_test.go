@@ -161,3 +161,21 @@ func TestReplayedRenewalReservesNoLaterRound(t *testing.T) {
 	f.addReservations(true, replayed, 2)
 	require.Equal(t, signer.Position{Round: 3}, f.GetWindow().LastReserved)
 }
+
+// The requester has never had a link to the signer's node, and a relay's word must not fill its record.
+func TestGuardSignsRelayedRenewalWithoutRecord(t *testing.T) {
+	f := startVoting(t)
+	_, err := f.RecordPresentations([]restart.Presentation{{Member: 2, Kind: restart.KindQuery}})
+	require.NoError(t, err)
+	for report, expected := range map[protocol.RoundReport]error{
+		{}:                nil,
+		{Nonce: 1}:        signer.ErrStale,
+		{IsFencing: true}: signer.ErrStale,
+		{Reservation: protocol.Reservation{Ballot: 9}}: signer.ErrStale,
+	} {
+		report.Requester, report.LogNonce = 2, 1<<40
+		_, err := f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: f.state.Verifier.MemberSetHash, RoundReport: &report})
+		require.ErrorIs(t, err, expected, "%+v", report)
+	}
+	require.Equal(t, signer.RecordEmpty, f.log.GetNonceRecords().GetRecord(2))
+}

@@ -95,6 +95,10 @@ func (g *Guard) buildRoundReport(memberSetHash protocol.Hash, asked *protocol.Ro
 	record, ballots, isSynced := g.log.GetNonceRecords().GetSyncedRecord(asked.Requester)
 	reservation := asked.Reservation
 	outcome := restart.Presentation{LogNonce: asked.LogNonce, Kind: restart.GetRequestKind(asked.IsFencing), Ballot: reservation.Ballot}.ComputeOutcome(record, ballots)
+	if isRenewal := asked.Nonce == 0 && !asked.IsFencing; isRenewal {
+		// Its record counts for nothing, and a relayed one has a nonce that the requester has not presented.
+		outcome.IsChanged = outcome.Ballots != ballots
+	}
 	if !isSynced || outcome.IsChanged || outcome.IsRejected || asked.LogNonce < signer.MinLogNonce {
 		return nil, fmt.Errorf("%w: the record of member %d does not reflect its request", signer.ErrStale, asked.Requester)
 	}
