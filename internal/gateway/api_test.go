@@ -2,9 +2,11 @@ package gateway_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -77,5 +79,25 @@ func TestKeyLookupGivesPositionAtWhichStreamResumes(t *testing.T) {
 		require.Equal(c, state, answer.Entries[0])
 		_, problem := f.postEntries(document.PostedEntry{Key: second.Key, Data: []byte{2}})
 		require.Equal(c, document.ProblemKeyConflict, problem)
+	})
+}
+
+func TestStreamsAndProofRequestsBeyondTheirLimitsAreRefused(t *testing.T) {
+	const maxReadCount = 256
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f := c.firms[0]
+		c.startAndWait(c.firms...)
+		for _, path := range []string{"/v1/stream?from_batch=1000", "/v1/batches/1000/entries/0/proof?wait=20s"} {
+			for range maxReadCount {
+				go func() {
+					if response, err := f.client.Do(f.buildRequest(http.MethodGet, path, nil).WithContext(c.Context())); err == nil {
+						_, _ = io.Copy(io.Discard, response.Body)
+						_ = response.Body.Close()
+					}
+				}()
+			}
+			synctest.Wait()
+			require.Equal(c, document.ProblemOverloaded, f.callAPI(http.MethodGet, path, nil, nil), path)
+		}
 	})
 }

@@ -183,8 +183,14 @@ func (server *Server) listQueue(response http.ResponseWriter, request *http.Requ
 	}
 	pending := server.Queue.GetSnapshot().Pending
 	page.TotalCount, pending = len(pending), pending[min(offset, uint64(len(pending))):]
+	var reservedSize int64
 	for _, queued := range pending[:min(len(pending), document.MaxQueuePageCount)] {
 		page.Entries = append(page.Entries, document.PostedEntry{Key: string(queued.GetKey()), Data: queued.GetData()})
+		reservedSize += int64(memoryPerListedByte * len(queued))
 	}
+	if !server.bodyMemory.TryAcquire(reservedSize) {
+		return errMemoryExhausted
+	}
+	defer server.bodyMemory.Release(reservedSize)
 	return writeJSON(response, page)
 }

@@ -121,6 +121,7 @@ func (server *Server) buildInclusion(ctx context.Context, number, index uint64) 
 		return nil, err
 	}
 	proof.Delivery, proof.Path, proof.PreviousHash = batch.Deliveries[index], batch.GetTree().BuildPath(int(index)), previous.StreamHash
+	proof.Entry = slices.Clone(proof.Entry) // The caller must not retain the batch's buffer while it waits for the node.
 	return proof, nil
 }
 

@@ -14,12 +14,14 @@ import (
 )
 
 const (
-	// maxRequestMemory bounds the memory of all concurrent POST requests, in bytes.
+	// maxRequestMemory bounds the memory of all concurrent POST requests and pages of the queue, in bytes.
 	maxRequestMemory = 256 << 20
 	// memoryPerBodyByte covers the decoder's buffer, which doubles for a long string, the decoded data and the encoded entry.
 	memoryPerBodyByte = 3
 	// memoryPerEntry covers an entry's structures, its salt and its element of the answer.
 	memoryPerEntry = 512
+	// memoryPerListedByte covers the hex of a queued byte in the encoder's buffer, which doubles, and in the answer.
+	memoryPerListedByte = 6
 )
 
 var (
