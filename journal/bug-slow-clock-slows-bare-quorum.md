@@ -11,3 +11,5 @@ Found by a model testing the [fix for wide time bounds](bug-wide-time-bound-stal
 **Test.** `sim.SlowClockWithinWideBoundCostsBareQuorumOnlyItsLag`: 3.3 s, against 3.0 s in version 1.
 
 **Open.** The first batch still takes those attempts, because a lag of the own clock looks like a postdated header until a quorum has certified one: `sim.KnownIssueSlowClockWithinWideBoundDelaysFirstBatch`.
+
+[Discarding an outage's samples](bug-outages-stretch-timeouts.md) cut that first gap: in five seeds it is at most 4.4 s instead of 6.6 s with a lag of 3 s, and 2.4 s instead of 4.0 s with 1 s (`sim.SlowClockWithinWideBoundLeavesNoLongTimeout`).

@@ -275,7 +275,7 @@ func TestSkipVoteAfterRefusalIsTimedFromComplaintCertificate(t *testing.T) {
 
 func TestQuickPreparePhaseDiscardsSkipSamplesOfOutage(t *testing.T) {
 	const skipLatency = 1600 * time.Millisecond
-	for prepareLatency, expected := range map[time.Duration]time.Duration{skipLatency/8 - 1: 250 * time.Millisecond, skipLatency / 8: 2 * time.Second} {
+	for prepareLatency, expected := range map[time.Duration]time.Duration{skipLatency/8 - 1: phase, skipLatency / 8: 2 * time.Second} {
 		f := newFixture()
 		f.failAttempts(2, skipLatency)
 		f.NoteRequested(protocol.TypePrepare, f.member.Round)

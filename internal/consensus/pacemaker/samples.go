@@ -118,11 +118,11 @@ func (s *sampler) addSkipSample(latency time.Duration) {
 	latencies.Quorum.AddSample(latency)
 }
 
-// notePrepared discards the skip samples of an outage. Members without them would skip each round
+// notePrepared discards the skip samples of an outage, which both windows hold. Members without them would skip each round
 // during this member's commit wait, and then no commit or skip certificate would supply new samples.
 func (s *sampler) notePrepared(round uint64) {
 	if m := s.member; s.prepare.round == round && outageFactor*(m.Now.Monotonic-s.prepare.requestedAt) < m.GetSkipLatency() {
-		m.Latencies.Skip = local.LatencyWindow{}
+		m.Latencies.Skip, m.Latencies.Quorum = local.LatencyWindow{}, local.LatencyWindow{}
 	}
 }
 

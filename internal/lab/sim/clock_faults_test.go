@@ -99,13 +99,30 @@ func TestSlowClockWithinWideBoundCostsBareQuorumOnlyItsLag(t *testing.T) {
 	require.Less(t, gap, expectedGap*5/4)
 }
 
-// Expected failure: version 2 reaches the allowance that the slow clock needs only after several attempts at the first batch.
-func TestKnownIssueSlowClockWithinWideBoundDelaysFirstBatch(t *testing.T) {
+func TestSlowClockWithinWideBoundLeavesNoLongTimeout(t *testing.T) {
 	t.Parallel()
 	expectedGap, _ := measureGapsWithSlowClock(t, protocol.FormatV1)
 	gap, _ := measureGapsWithSlowClock(t, protocol.FormatV2)
+	require.Less(t, gap, expectedGap*5/4)
+}
+
+// Expected failure: version 2 reaches the allowance that the slow clock needs only after several attempts at the first batch.
+func TestKnownIssueSlowClockWithinWideBoundDelaysFirstBatch(t *testing.T) {
+	t.Parallel()
+	measureGap := func(format protocol.Format) (longest time.Duration) {
+		for seedOffset := range uint64(5) {
+			scenario := newWideBoundScenario(format)
+			scenario.Seed += seedOffset
+			s := startCluster(t, scenario)
+			s.members[1].setClockOffset(-time.Second)
+			s.members[0].killProcesses(false)
+			longest = max(longest, measureLongestGap(t, s, 20*time.Second))
+		}
+		return longest
+	}
+	expectedGap, gap := measureGap(protocol.FormatV1), measureGap(protocol.FormatV2)
 	require.Less(t, gap, 2*expectedGap)
-	knownissue.RequireReproduced(t, gap > expectedGap*3/2)
+	knownissue.RequireReproduced(t, gap > expectedGap*5/4)
 }
 
 func TestStaleHeadersOfLiarsHideNoClockDisagreement(t *testing.T) {

@@ -58,7 +58,7 @@ func TestKnownIssueAbruptlyNeededSlowDiskStopsBatches(t *testing.T) {
 	knownissue.RequireReproduced(t, longest > 4*syncDelay)
 }
 
-func TestKnownIssueOutagesStretchTimeoutOfPausedCoordinator(t *testing.T) {
+func TestOutagesDoNotStretchTimeoutOfPausedCoordinator(t *testing.T) {
 	t.Parallel()
 	measureGap := func(outageCount int) time.Duration {
 		s := startHealthyCluster(t, 1, 7)
@@ -71,13 +71,13 @@ func TestKnownIssueOutagesStretchTimeoutOfPausedCoordinator(t *testing.T) {
 		s.members[s.members[0].processes[0].status.Coordinator].processes[0].pauseProcess(time.Minute)
 		gap := measureLongestGap(t, s, 10*time.Second)
 		t.Logf("outageCount=%d gap=%s", outageCount, gap)
-		require.Less(t, gap, 8*time.Second)
 		return gap
 	}
 	// A gap of three periods has two slots without a batch.
 	limit := 3 * healthyParameters.GetPeriod()
-	require.Less(t, measureGap(0), limit, "control: no outage")
-	knownissue.RequireReproduced(t, max(measureGap(2), measureGap(3), measureGap(4)) > limit)
+	for _, outageCount := range []int{0, 2, 3, 4} {
+		require.Less(t, measureGap(outageCount), limit, "outageCount=%d", outageCount)
+	}
 }
 
 func TestKnownIssueStealMakesSlotsLateWithSilentThird(t *testing.T) {
