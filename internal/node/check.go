@@ -137,6 +137,9 @@ func (c *setupChecker) checkGenesis() (string, error) {
 	c.trust, c.identity = trust, members.NewIdentity(c.config, trust)
 	setNumber := c.getVerifier().MemberSet.Number
 	detail := fmt.Sprintf("fingerprint %s; member set %d has %d members", genesis.NetworkID, setNumber, c.getVerifier().GetMemberCount())
+	if err := handovers.SetNumberReadError; err != nil {
+		return "", newWarning("%s; %v, so the stored handovers count instead", detail, err)
+	}
 	if setNumber < minSetNumber {
 		return "", newWarning("%s; %s names member set %d, so the member votes only once it has fetched that handover", detail, handoverlog.SetNumberFileName, minSetNumber)
 	}

@@ -51,6 +51,9 @@ func (n *node) trackSetNumber() (err error) {
 	}
 	n.handovers.WatchFiles(n.stateFiles)
 	n.minSetNumber, err = n.handovers.TrackSetNumber(filepath.Dir(n.config.VoteLogFile))
+	if readErr := n.handovers.SetNumberReadError; readErr != nil {
+		n.logger.Warn("member.set is ignored, and the stored handovers count instead", "error", readErr)
+	}
 	return err
 }
 

@@ -103,6 +103,9 @@ func (s *store) loadFiles(setNumberDirectory string) (err error) {
 		if s.pinnedSetNumber, err = s.handovers.LoadSetNumber(setNumberDirectory); err != nil {
 			return err
 		}
+		if err := s.handovers.SetNumberReadError; err != nil {
+			s.logger.Warn("member.set is ignored, and the stored handovers count instead", "error", err)
+		}
 		s.checkPinnedHandover = s.trust.Hooks.CheckHandovers
 	}
 	s.handovers.WatchFiles(s.stateFiles)

@@ -142,6 +142,9 @@ func (p *process) loadTrustStore() error {
 	if p.minSetNumber, err = p.handovers.TrackSetNumber(filepath.Dir(p.config.VoteLogFile)); err != nil {
 		return err
 	}
+	if err := p.handovers.SetNumberReadError; err != nil {
+		p.Logger.Warn("member.set is ignored, and the stored handovers count instead", "error", err)
+	}
 	p.keyring = guard.NewKeyring(p.trust, nil)
 	return nil
 }

@@ -93,6 +93,8 @@ func ReadRecords(input *bufio.Reader) (handovers []*protocol.Handover, err error
 type Log struct {
 	// ReportSetNumberError, if set before TrackSetNumber, gets the first of consecutive errors in writing SetNumberFileName.
 	ReportSetNumberError func(error)
+	// SetNumberReadError is set by LoadSetNumber if it has ignored a damaged or unreadable file.
+	SetNumberReadError error
 
 	directory string
 	trust     *protocol.TrustStore

@@ -1,12 +1,15 @@
 package handoverlog
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // SetNumberFileName is beside vote_log_file, so that it outlasts the data directory.
@@ -28,23 +31,45 @@ func (log *Log) TrackSetNumber(directory string) (uint32, error) {
 }
 
 // LoadSetNumber returns the number in the file SetNumberFileName in directory, and writes nothing. Every earlier
-// member set was retired before this process started, whatever the holders of its keys claim. A file that is missing, damaged or of another network counts as 0.
+// member set was retired before this process started, whatever the holders of its keys claim. A file that is missing or of another network counts as 0.
+// So does one that is damaged or unreadable if the log has a handover, and otherwise that is an error.
 // The trust store, which no other goroutine may use yet, then refuses every other handover of that number.
 func (log *Log) LoadSetNumber(directory string) (uint32, error) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	path := filepath.Join(directory, SetNumberFileName)
-	content, _ := log.monitor.ReadFile(path)
-	networkID := log.trust.GetLatestVerifier().NetworkID
-	var headerHash []byte
-	_, err := fmt.Sscanf(string(content), networkID.String()+" %d %x", &log.setNumber, &headerHash)
-	if err != nil || len(headerHash) != len(protocol.Hash{}) || !bytes.Equal(content, EncodeSetNumber(networkID, log.setNumber, protocol.Hash(headerHash))) {
-		log.setNumber = 0
-	} else if err := log.pinHandover(path, log.setNumber, protocol.Hash(headerHash)); err != nil {
-		return 0, err
+	networkID, number, headerHash, err := log.readSetNumber(path)
+	switch log.setNumber, log.SetNumberReadError = 0, nil; {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil && len(log.trust.ListHandovers()) == 0:
+		return 0, fmt.Errorf("%w; the data directory has no handover either, so retired keys could forge a history: restore that file from a backup or a trusted member", err)
+	case err != nil:
+		log.SetNumberReadError = err
+	case networkID == log.trust.GetLatestVerifier().NetworkID:
+		log.setNumber = number
+		if err := log.pinHandover(path, number, headerHash); err != nil {
+			return 0, err
+		}
 	}
 	log.loadLastRecord()
 	return log.setNumber, nil
+}
+
+// readSetNumber accepts the encodings and the white space that an editor may have given the file.
+func (log *Log) readSetNumber(path string) (networkID protocol.Hash, number uint32, headerHash protocol.Hash, err error) {
+	content, err := log.monitor.ReadFile(path)
+	if err != nil {
+		return networkID, 0, headerHash, err
+	}
+	line := strings.Join(strings.Fields(string(document.DecodeText(content))), " ") + "\n"
+	var networkBytes, hashBytes []byte
+	_, _ = fmt.Sscanf(line, "%x %d %x", &networkBytes, &number, &hashBytes) // The comparison below fails after any error.
+	copy(networkID[:], networkBytes)
+	copy(headerHash[:], hashBytes)
+	if line != string(EncodeSetNumber(networkID, number, headerHash)) {
+		err = fmt.Errorf("%s is damaged: expected a network id, a number, a header hash and their CRC-32", path)
+	}
+	return networkID, number, headerHash, err
 }
 
 // pinHandover fails if the trust store already holds another handover to the member set number.

@@ -3,6 +3,7 @@ package handoverlog
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,7 +81,31 @@ func TestDamagedSetNumberIsReplaced(t *testing.T) {
 		content[len(network.Verifier.NetworkID.String())+1] ^= 1 << bit
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		require.Zero(t, trackSetNumber(t, log, directory), "bit=%d", bit)
+		require.ErrorContains(t, log.SetNumberReadError, SetNumberFileName)
 	}
+}
+
+func TestEmptyLogAcceptsEditedSetNumberAndRefusesDamagedOne(t *testing.T) {
+	network := writeLog(t, t.TempDir(), 4, 1)
+	line := strings.TrimSpace(string(EncodeSetNumber(network.Verifier.NetworkID, 1, network.Trust.GetHandover(1).Certificate.Header.ComputeHash())))
+	loadSetNumber := func(createFile func(path string) error) (uint32, error) {
+		directory := t.TempDir()
+		require.NoError(t, createFile(filepath.Join(directory, SetNumberFileName)))
+		log, err := Open(t.TempDir(), protocol.NewTrustStoreWithVerifier(network.Genesis, network.Verifier))
+		require.NoError(t, err)
+		return log.LoadSetNumber(directory)
+	}
+	for content, isIntact := range map[string]bool{
+		line: true, line + "\r\n": true, "\ufeff" + line + "\n\n": true, strings.ReplaceAll(line, " ", "\n"): true,
+		"\xff\xfe" + strings.Join(strings.Split(line, ""), "\x00") + "\x00": true,
+		"": false, line[:len(line)-1]: false, line + " 0": false, strings.Replace(line, " 1 ", " 0 ", 1): false,
+	} {
+		number, err := loadSetNumber(func(path string) error { return os.WriteFile(path, []byte(content), 0o600) })
+		require.Equal(t, isIntact, err == nil, "content=%q error=%v", content, err)
+		require.Equal(t, isIntact, number == 1, "content=%q", content)
+	}
+	_, err := loadSetNumber(func(path string) error { return os.Mkdir(path, 0o700) })
+	require.ErrorContains(t, err, SetNumberFileName, "the file is unreadable")
 }
 
 func TestFailedSetNumberWriteIsReportedOnce(t *testing.T) {
