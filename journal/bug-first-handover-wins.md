@@ -32,6 +32,10 @@ A liar cannot hold a start with a real certificate that it alone has collected, 
 Tests: `node.FloodedPortRefutesForgedHandover`, `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover`, `transport.OnlyReadOnlyHandoverRequestsHaveNoRateLimit`, `members.ComparisonWithDecliningSourceFindsEachDifference`, `members.StoredCandidateCompletesWithheldHandover`.
 The cost: a flood delays a node that has missed a handover, which has no API until it holds all of them. If every honest copy of a named set [is lost](bug-lost-named-set-stops-batches.md), a liar with its certificate can hold a start too; the log names its address.
 
+**A start, takeover or handover forgot the dispute,** so the node served the forgery until its links had compared again, and for good if it had none.
+The dispute is now stored in `handovers.disputed`, and ends only when over `f` members of the latest set agree, or a standby's undisputed holder does. An agreeing digest therefore gets a reply too.
+Tests: `members.OnlyConfirmationResolvesDispute`, `node.NodeWithForgedHandoverToAuthenticSetServesNoCertificate`, `node.PeersResolveStoredDispute`.
+
 **Rejected (reasoned, not built).**
 
 | Option | Why not |

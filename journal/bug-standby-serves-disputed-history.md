@@ -15,4 +15,4 @@ A further model restarted the standby four times, and it served the forgery agai
 
 **Cost.** A standby with the authentic history serves nothing while its holder has a forged one, because it cannot tell which of the two is right.
 
-**What remains.** A standby serves until its first read of the pages, and after a takeover until its own links have compared: `node.KnownIssueIsolatedNodeTrustsForgedHandover`.
+**What remains.** A standby serves until it has first learned of a dispute: `node.KnownIssueIsolatedNodeTrustsForgedHandover`.

@@ -229,6 +229,24 @@ func TestNodeWithForgedHandoverToAuthenticSetServesNoCertificate(t *testing.T) {
 	_, err = misled.Client.GetBatch(t.Context(), forged.Certificate.Header.Batch)
 	require.ErrorContains(t, err, "serves no certificates")
 	cluster.WaitForProgress(0, 3)
+
+	for index := range cluster.Members {
+		cluster.StopMember(index)
+	}
+	cluster.StartMember(3)
+	require.Equal(t, "history_disputed", cluster.WaitForStatus(3, func(*document.Status) bool { return true }).Reason, "after a start without links")
+}
+
+func TestPeersResolveStoredDispute(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	completeHandover(t, cluster)
+	cluster.StopMember(0)
+	path := filepath.Join(cluster.Members[0].Config.DataDirectory, "handovers.disputed")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	cluster.StartAll()
+	cluster.StopMember(0)
+	require.NoFileExists(t, path)
 }
 
 // Expected failure: the node has the same inputs as in a network whose authentic handover this is (journal/bug-first-handover-wins.md).

@@ -2,7 +2,10 @@ package members
 
 import (
 	"crypto/sha256"
+	"errors"
+	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"laketon.example/laketon/internal/consensus"
@@ -10,18 +13,23 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
+// disputeFileName exists in the data directory while digestComparison.isUnresolved is set.
+const disputeFileName = "handovers.disputed"
+
 // digestComparison finds a handover that retired keys have forged to an authentic member set. That set's hash does not
 // cover its handover, so its certificates and links work with either one. Only its members can tell which they trust.
 type digestComparison struct {
 	trust *protocol.TrustStore
 	// digests is indexed by member set number.
 	digests []protocol.Hash
-	// dissenters holds the members of the set dissentSetNumber whose latest digest for that set differed.
-	dissenters       map[protocol.MemberID]struct{}
-	dissentSetNumber uint32
+	// dissenters and supporters hold the members of the set dissentSetNumber whose latest digest for that set differed and matched.
+	dissenters, supporters map[protocol.MemberID]struct{}
+	dissentSetNumber       uint32
 	// isDisputedByHolder is set at a standby whose lease holder is disputed, or trusts other handovers.
 	isDisputedByHolder bool
-	sends              []consensus.Send
+	// isUnresolved is set from a dispute until an honest node has confirmed the handovers, so a start, takeover or handover does not end it.
+	isUnresolved bool
+	sends        []consensus.Send
 }
 
 // computeDigest requires that the trust store has the member set setNumber.
@@ -55,7 +63,7 @@ func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.Hand
 		return
 	}
 	expected := c.computeDigest(received.SetNumber)
-	if received.Digest != expected && !received.IsReply {
+	if !received.IsReply {
 		reply := &wire.HandoverDigest{SetNumber: received.SetNumber, Digest: expected, IsReply: true}
 		c.sends = append(c.sends, consensus.Send{To: []protocol.MemberID{from}, Message: &wire.Message{Body: reply}})
 	}
@@ -63,11 +71,15 @@ func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.Hand
 		return
 	}
 	if c.dissentSetNumber != received.SetNumber {
-		c.dissenters, c.dissentSetNumber = make(map[protocol.MemberID]struct{}), received.SetNumber
+		c.dissenters, c.supporters, c.dissentSetNumber = make(map[protocol.MemberID]struct{}), make(map[protocol.MemberID]struct{}), received.SetNumber
 	}
-	if delete(c.dissenters, from); received.Digest != expected {
-		c.dissenters[from] = struct{}{}
+	added, removed := c.supporters, c.dissenters
+	if received.Digest != expected {
+		added, removed = removed, added
 	}
+	added[from] = struct{}{}
+	delete(removed, from)
+	c.isUnresolved = c.isDisputed() || c.isUnresolved && len(c.supporters) <= protocol.ComputeFaultLimit(latest.GetMemberCount())
 }
 
 // isDisputed reports whether the dissenters of the latest member set are more than can be faulty.
@@ -81,13 +93,15 @@ func (c *digestComparison) isDisputed() bool {
 func (c *digestComparison) setHolderDigest(digest *wire.HandoverDigest, isHolderDisputed bool) {
 	c.isDisputedByHolder = digest != nil &&
 		(isHolderDisputed || digest.SetNumber <= c.trust.GetLatestVerifier().MemberSet.Number && digest.Digest != c.computeDigest(digest.SetNumber))
+	isConfirmed := digest != nil && digest.SetNumber == c.trust.GetLatestVerifier().MemberSet.Number
+	c.isUnresolved = c.isDisputedByHolder || c.isDisputed() || c.isUnresolved && !isConfirmed
 }
 
-// ExportDigest returns the digest for the latest member set, and whether this node's peers dispute it.
+// ExportDigest returns the digest for the latest member set, and whether a dispute of it is unresolved.
 func (service *Service) ExportDigest() (digest *wire.HandoverDigest, isDisputed bool) {
 	defer service.lockManager()()
 	number := service.trust.GetLatestVerifier().MemberSet.Number
-	return &wire.HandoverDigest{SetNumber: number, Digest: service.digests.computeDigest(number)}, service.digests.isDisputed()
+	return &wire.HandoverDigest{SetNumber: number, Digest: service.digests.computeDigest(number)}, service.digests.isUnresolved
 }
 
 // SetHolderDigest gives a standby the result of ExportDigest at the holder of the lease. A nil digest discards the previous one.
@@ -97,9 +111,31 @@ func (service *Service) SetHolderDigest(digest *wire.HandoverDigest, isHolderDis
 	service.reportDispute()
 }
 
+// loadDispute precedes the first answer of the API.
+func (service *Service) loadDispute() error {
+	_, err := service.stateFiles.ReadFile(service.getDisputePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	service.digests.isUnresolved = true
+	service.reportDispute()
+	return err
+}
+
+func (service *Service) getDisputePath() string {
+	return filepath.Join(service.identity.config.DataDirectory, disputeFileName)
+}
+
+func (service *Service) storeDispute(isDisputed bool) error {
+	if isDisputed {
+		return service.stateFiles.WriteFile(service.getDisputePath(), nil, 0o644)
+	}
+	return service.stateFiles.RemoveFile(service.getDisputePath())
+}
+
 // reportDispute reports no fork to the peers, because that would count towards halting them.
 func (service *Service) reportDispute() {
-	isDisputed := service.digests.isDisputed() || service.digests.isDisputedByHolder
+	isDisputed := service.digests.isUnresolved || service.digests.isDisputedByHolder
 	if service.isHistoryDisputed == nil || service.isHistoryDisputed.Swap(isDisputed) == isDisputed {
 		return
 	}
@@ -107,5 +143,8 @@ func (service *Service) reportDispute() {
 		service.logger.Error("more members than can be faulty, or this member's lease holder, dispute the handovers, so this node serves no certificates: its history may be forged with retired keys. "+
 			"Compare member.set with other members'. If it differs, delete the data directory and the vote log, and restore member.set from a trusted member",
 			"member_set", service.digests.dissentSetNumber, "members", slices.Sorted(maps.Keys(service.digests.dissenters)), "is_disputed_by_holder", service.digests.isDisputedByHolder)
+	}
+	if err := service.storeDispute(isDisputed); err != nil {
+		service.logger.Error("the next start will not know whether the handovers are disputed", "is_disputed", isDisputed, "error", err)
 	}
 }

@@ -74,3 +74,29 @@ func TestStandbyFollowsLatestDigestOfHolder(t *testing.T) {
 		require.Equal(t, test.expected, own.isDisputedByHolder, "%+v", test)
 	}
 }
+
+func TestOnlyConfirmationResolvesDispute(t *testing.T) {
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	_, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{3}}, nil)
+	own, peer := &digestComparison{trust: network.Trust}, &digestComparison{trust: network.Trust}
+	for _, from := range []protocol.MemberID{1, 2} {
+		own.addDigest(from, &wire.HandoverDigest{SetNumber: 1, IsReply: true})
+	}
+	next.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+	for _, from := range []protocol.MemberID{1, 1, 2} {
+		require.True(t, own.isUnresolved, "at most one member has confirmed the handovers")
+		own.sendDigest(from)
+		peer.addDigest(0, own.takeSends()[0].Message.Body.(*wire.HandoverDigest))
+		own.addDigest(from, peer.takeSends()[0].Message.Body.(*wire.HandoverDigest))
+	}
+	require.False(t, own.isUnresolved)
+
+	standby, digest := &digestComparison{trust: network.Trust}, &wire.HandoverDigest{SetNumber: 2, Digest: own.computeDigest(2)}
+	standby.setHolderDigest(digest, true)
+	standby.setHolderDigest(nil, false)
+	require.True(t, standby.isUnresolved, "after a takeover")
+	standby.setHolderDigest(&wire.HandoverDigest{SetNumber: 1, Digest: own.computeDigest(1)}, false)
+	require.True(t, standby.isUnresolved, "the holder lacks a handover")
+	standby.setHolderDigest(digest, false)
+	require.False(t, standby.isUnresolved)
+}

@@ -43,6 +43,7 @@ const (
 // Service drives the membership manager on a goroutine of its own.
 type Service struct {
 	logger              *slog.Logger
+	stateFiles          *statefile.Monitor
 	trust               *protocol.TrustStore
 	clock               *core.Clock
 	identity            *Identity
@@ -112,7 +113,7 @@ func New(config Config) (*Service, error) {
 	service.linkKeys = service.chooseLinkKeys()
 	service.afterAdvance = service.watchKeyFile
 	config.Engine.Engine.SetCandidates(config.Clock.ReadInstant(), service.manager.ListCandidates())
-	return service, nil
+	return service, service.loadDispute()
 }
 
 func newService(config Config, applicantKey *protocol.PublicKey) (*Service, error) {
@@ -122,7 +123,7 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 		return nil, err
 	}
 	service := &Service{
-		logger: config.Logger, trust: config.Trust, clock: config.Clock, identity: config.Identity, links: config.Links, engine: config.Engine, handleSuspectedFork: config.HandleSuspectedFork,
+		logger: config.Logger, stateFiles: config.StateFiles, trust: config.Trust, clock: config.Clock, identity: config.Identity, links: config.Links, engine: config.Engine, handleSuspectedFork: config.HandleSuspectedFork,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
 		events:     core.NewInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
 		digests: digestComparison{trust: config.Trust}, isHistoryDisputed: config.IsHistoryDisputed,
