@@ -6,6 +6,7 @@ Found by a model reading [the checks of state files](state-files.md). Open.
 
 **Cause.** The only other copy was in the memory of that process. Checks at a shorter interval would only narrow the window.
 
-**No fix.** Fetching approvals from other members needs a new message, and was not attempted.
+**No local fix exists.** The next start has the disk of a node whose file was deleted while it was stopped, and a second copy in the data directory goes with the same `rm`. Observations exist only at the node that signed them.
+Fetching approvals from other members needs a new message, and was not attempted. The loss is reported, and no vote, certificate or proof depends on these files.
 
 **Test.** `members.KnownIssueKillBeforeFileCheckLosesApprovals`.

@@ -8,4 +8,7 @@ and rounds advanced. Their anchors go to the coordinator, which had none. In a t
 
 **Fix.** The 8 s count from the last batch. No promise covers this case, since 109 members were faulty, so the remaining 8 s stay.
 
+**Why they stay (reasoned, not built).** Until a timeout, a node has the same inputs whether the quorum needs the expelled members or a few coordinators in a row have failed. With at most `f` faulty members only the second occurs,
+and readmitting the proved liars then restores their flood in the rounds that are already failing. A shorter timeout would weaken a promised case for one that is not promised.
+
 **Test.** `admission.SkippedRoundsDoNotProlongExpulsionOfAccusedMembers`.
