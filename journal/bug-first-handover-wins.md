@@ -30,7 +30,8 @@ A port now answers a query for one handover's certificate without a rate limit: 
 A contradicting certificate ends the start, and one that it lacks holds the start until a page gets through. That also covers the pages after the first 10 s.
 A liar cannot hold a start with a real certificate that it alone has collected, because the voters complete the handover from their stored set.
 Tests: `node.FloodedPortRefutesForgedHandover`, `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover`, `transport.OnlyReadOnlyHandoverRequestsHaveNoRateLimit`, `members.ComparisonWithDecliningSourceFindsEachDifference`, `members.StoredCandidateCompletesWithheldHandover`.
-The cost: a flood delays a node that has missed a handover, which has no API until it holds all of them. If every honest copy of a named set [is lost](bug-lost-named-set-stops-batches.md), a liar with its certificate can hold a start too; the log names its address.
+On four real processes whose ports each got up to 500 queries a second from the node's own address, 6 of 6 starts lacked the handovers before the fix, and none after it.
+The cost: those starts took 6 to 37 s, and a node that has missed a handover has no API until it holds all of them. If every honest copy of a named set [is lost](bug-lost-named-set-stops-batches.md), a liar with its certificate can hold a start too; the log names its address.
 
 **A start, takeover or handover forgot the dispute,** so the node served the forgery until its links had compared again, and for good if it had none.
 The dispute is now stored in `handovers.disputed`, and ends only when over `f` members of the latest set agree, or a standby's undisputed holder does. An agreeing digest therefore gets a reply too.
