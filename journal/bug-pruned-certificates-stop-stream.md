@@ -9,3 +9,4 @@ Found by a model testing the gateway.
 - **What remains:** if no gateway runs while all nodes prune, nothing shows that those batches were void. `gateway.KnownIssueStreamStopsWithoutAnyCopy` shows it.
 - **Test:** `gateway.ProofsOutlastCertificatesOfNodes`, `gateway.StreamResumesAfterOutageBeyondRetentionOfNodes`.
 - **Cost:** a certificate of disk for each batch, and one sync for 16. Filling a day's certificates takes 15 minutes of requests to the node.
+- **Time to resume:** a returning gateway links the pruned certificates backwards, and then replays them, each at 80 to 300 batches a second on 4 shared cores. After 4,096 batches a pending entry was final in 50 s. After a default segment of 65,536 it was not within 45 s; that would take 10 to 25 minutes, and was not run to its end.
