@@ -33,7 +33,7 @@ type earlierGateways struct {
 	predecessors []peer.Record
 	// draining is the last record of a gateway that has reported pending entries, or nil.
 	draining *peer.Record
-	// successor is the active record of another gateway, or nil. A restart displaces it, also if no peer answers.
+	// successor is the active record of another gateway, or nil. It outlasts a takeover until this one has drained. A restart displaces it, also if no peer answers.
 	successor *peer.Record
 	// startBatch is the rank of this gateway, which must outlast the deletion of its identity.
 	startBatch uint64
@@ -113,7 +113,7 @@ func (gateway *gateway) applyOrderState() {
 // trackEarlierGateways decides whether this gateway may take and send entries. Silence never permits that, because it may be a partition.
 func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.OwnRecords, isRefreshed bool) {
 	order, own := gateway.order, gateway.identity.record
-	gateway.addOtherGateways(records)
+	gateway.addOtherGateways(state, records)
 	if gateway.hasPublished() {
 		if order.processID != own.ProcessID {
 			order.processID, order.startBatch, order.publishedAt, order.hasRefreshed = own.ProcessID, own.GetStartBatch(), time.Now(), false
@@ -146,12 +146,14 @@ func (gateway *gateway) awaitsPeers() bool {
 }
 
 // addOtherGateways records the gateway that has displaced this one, or those that this one has displaced.
-func (gateway *gateway) addOtherGateways(records peer.OwnRecords) {
+func (gateway *gateway) addOtherGateways(state *recordState, records peer.OwnRecords) {
 	order, ownAddress := gateway.order, gateway.config.PeerAddress
 	switch active := records.Active; active.Address {
 	case "":
 	case ownAddress:
-		order.successor = nil
+		if !state.isResuming {
+			order.successor = nil
+		}
 		for _, predecessor := range records.Predecessors {
 			order.predecessors = replaceRecord(order.predecessors, predecessor)
 		}
@@ -230,7 +232,7 @@ func (gateway *gateway) reportAbandonedGateway(ctx context.Context, batch *chain
 	if order.abandoned = slices.DeleteFunc(order.abandoned, gateway.Peers.HasReported); len(order.abandoned) == 0 || !order.hasRefreshed || !order.hasTimedOut {
 		return nil
 	}
-	err := gateway.announceReport(ctx, peer.Record{Batch: batch.Number, Role: peer.RoleDrained, Address: order.abandoned[0].Address})
+	err := gateway.announceReport(ctx, peer.Record{Batch: batch.Number, Role: peer.RoleDrained, ProcessID: order.abandoned[0].ProcessID, Address: order.abandoned[0].Address})
 	if err == nil {
 		order.abandoned = order.abandoned[1:]
 	}

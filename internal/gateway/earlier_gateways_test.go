@@ -513,6 +513,71 @@ func TestMovedDirectoryOfCrashedGatewayReleasesSuccessor(t *testing.T) {
 	})
 }
 
+func TestReportForFormerAddressDoesNotCoverLaterGatewayThere(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		moved := c.firms[3]
+		reusing, last := moved.addGateway(c.TempDir()), moved.addGateway(c.TempDir())
+		reusing.config.PeerAddress = moved.config.PeerAddress
+		setMovedConnected, setReusingConnected := moved.interceptDials(), reusing.interceptDials()
+		c.startAndWait(c.firms...)
+		moved.refuseSignatures(1)
+		moved.stopGateway()
+		moved.config.PeerAddress = "moved:1"
+		moved.startGateway()
+		time.Sleep(8 * period)
+		// The moved gateway reports for its former address before it hears of the gateway there.
+		setMovedConnected(false)
+		reusing.startGateway()
+		time.Sleep(16 * period)
+		setMovedConnected(true)
+		c.waitUntil("the gateway at the former address is ready", reusing.isReady)
+		moved.stopGateway()
+		reusing.crashWithPendingEntry(setReusingConnected)
+		last.startGateway()
+		last.requireWaitsFor(reusing)
+	})
+}
+
+func TestGatewayKeepsItsRankWithoutIdentityAfterTakeover(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		expected := c.startDrain(first, second)
+		first.stopGateway()
+		first.refuseDials(second)
+		first.startGateway()
+		c.waitUntil("the first gateway has taken over", func() bool { return second.getStatus().State == document.GatewaySuperseded })
+		time.Sleep(period)
+		require.NotZero(c, first.getStatus().PendingCount)
+		first.stopGateway()
+		require.NoError(c, os.Remove(filepath.Join(first.config.DataDirectory, "identity")))
+		first.startGateway()
+		time.Sleep(2 * period)
+		c.checkDrain(first, second, expected)
+		c.waitUntil("the first gateway is ready", first.isReady)
+	})
+}
+
+func TestDrainingRecordsDoNotDisplaceReport(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f, keys := c.firms[3], c.chain.sets[0]
+		services := f.exposeServices()
+		c.startAndWait(c.firms...)
+		addRecord := func(batch uint64, role peer.Role, tlsKey protocol.PublicKey, address string) peer.Record {
+			record := peer.Record{Member: f.member, Batch: batch, Role: role, ProcessID: peer.NewProcessID(1), TLSKey: tlsKey, Address: address}
+			record.Signature = keys.Keys[3].SignIdentity(protocol.GatewayRecord.BuildMessage(keys.Verifier.NetworkID, batch, record.ComputeDigest()))
+			require.NoError(c, services.Load().Peers.AddRecord(record))
+			return record
+		}
+		earlier := addRecord(1, peer.RoleActive, protocol.PublicKey{1}, "former:1")
+		for index := range 3 {
+			addRecord(2, peer.RoleDraining, protocol.PublicKey{1}, fmt.Sprintf("draining%d:1", index))
+		}
+		addRecord(3, peer.RoleDrained, protocol.PublicKey{}, earlier.Address)
+		require.True(c, services.Load().Peers.HasReported(earlier))
+	})
+}
+
 func TestReportOfStopOutlastsRestartsOfPeers(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		c.startAndWait(c.firms...)

@@ -196,7 +196,8 @@ func (gateway *gateway) publishRecord(ctx context.Context, state *recordState, b
 func (gateway *gateway) reportStop(ctx context.Context) {
 	last := *gateway.identity.record
 	hasEntries := func() bool { return len(gateway.Queue.GetSnapshot().Pending) > 0 || gateway.Queue.HasMissingEntries() }
-	report, order := peer.Record{Role: peer.RoleDrained, ProcessID: gateway.processID, Address: gateway.config.PeerAddress}, gateway.order
+	// The new id covers every process at this address, also if this one has kept an earlier rank.
+	report, order := peer.Record{Role: peer.RoleDrained, ProcessID: peer.NewProcessID(gateway.Chain.GetLatestNumber()), Address: gateway.config.PeerAddress}, gateway.order
 	if len(order.predecessors) > 0 {
 		report.Role, report.ProcessID = peer.RoleAwaiting, order.predecessors[0].ProcessID
 	}

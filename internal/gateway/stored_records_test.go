@@ -262,6 +262,7 @@ func (c *cluster) replayDrainingRecord(moveCount int) (address string, latest *f
 			require.Equal(c, peer.RoleDraining, replayed.Role)
 		}
 		c.waitUntil("the previous gateway has drained", func() bool { return previous.getStatus().PendingCount == 0 })
+		time.Sleep(2 * period) // Each report then has a TLS key, and so competes for the same slots.
 		previous.stopGateway()
 	}
 	time.Sleep(peer.SecondaryBatchCount * period)

@@ -21,11 +21,11 @@ const (
 	retiredKeyBatchCount = 24
 	// formerMemberBatchCount is the number of applied batches after its handover for which the records of a former member spread.
 	formerMemberBatchCount = 64
-	// maxSecondaryCount is the number of superseded gateways of one member that peers accept at a time.
+	// maxSecondaryCount is the number of superseded gateways of one member that peers accept at a time, and that of the further reports without a TLS key that they keep.
 	maxSecondaryCount = 3
 	// maxPredecessorCount is the number of displaced active records of one member that peers keep.
 	maxPredecessorCount = 4
-	maxCountOfMember    = 1 + maxSecondaryCount + maxPredecessorCount
+	maxCountOfMember    = 1 + 2*maxSecondaryCount + maxPredecessorCount
 	// SecondaryBatchCount is the number of certified batches for which the record of a superseded gateway is valid.
 	SecondaryBatchCount   = 32
 	processRandomBitCount = 24
@@ -153,9 +153,10 @@ func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecord
 	switch {
 	case added.Role != RoleActive:
 		secondaries := insertRecord(held.secondaries, added)
-		if held.secondaries = secondaries; len(secondaries) > maxSecondaryCount {
-			index := max(0, slices.IndexFunc(secondaries, func(secondary *verifiedRecord) bool { return !secondary.MayHaveEntries() }))
-			held.secondaries = slices.Delete(secondaries, index, index+1)
+		sameKind := slices.DeleteFunc(slices.Clone(secondaries), func(secondary *verifiedRecord) bool { return secondary.HasTLSKey() != added.HasTLSKey() })
+		if held.secondaries = secondaries; len(sameKind) > maxSecondaryCount {
+			evicted := sameKind[max(0, slices.IndexFunc(sameKind, func(secondary *verifiedRecord) bool { return !secondary.MayHaveEntries() }))]
+			held.secondaries = slices.DeleteFunc(secondaries, func(secondary *verifiedRecord) bool { return secondary == evicted })
 		}
 		return held.prunePredecessors(true), slices.Contains(held.secondaries, added)
 	case added.supersedesRecord(held.active):
@@ -201,7 +202,9 @@ func (held memberRecords) prunePredecessors(keepsLast bool) memberRecords {
 func (held memberRecords) hasReported(earlier *verifiedRecord) bool {
 	return held.active != nil && slices.ContainsFunc(append([]*verifiedRecord{held.active}, held.secondaries...), func(later *verifiedRecord) bool {
 		isAwaiting := later.Role == RoleAwaiting && (!later.HasTLSKey() || later.GetStartBatch() == earlier.GetStartBatch())
-		return later.Address == earlier.Address && later.supersedesRecord(earlier) && !isAwaiting
+		// Another gateway may have signed the report for an earlier process at that address.
+		hasEarlierProcess := !later.HasTLSKey() && later.GetStartBatch() < earlier.GetStartBatch()
+		return later.Address == earlier.Address && later.supersedesRecord(earlier) && !isAwaiting && !hasEarlierProcess
 	})
 }
 

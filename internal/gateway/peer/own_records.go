@@ -25,7 +25,7 @@ type OwnRecords struct {
 
 // FindSecondary returns the secondary record of the process with processID, or nil.
 func (records OwnRecords) FindSecondary(processID uint64) *Record {
-	if index := slices.IndexFunc(records.Secondaries, func(secondary Record) bool { return secondary.ProcessID == processID }); index >= 0 {
+	if index := slices.IndexFunc(records.Secondaries, func(secondary Record) bool { return secondary.ProcessID == processID && secondary.HasTLSKey() }); index >= 0 {
 		return &records.Secondaries[index]
 	}
 	return nil
