@@ -89,7 +89,7 @@ func (m *Manager) checkQuorums(change *protocol.ApprovedChange) error {
 		return member.ID == m.config.Self || m.peers.getPeer(member.ID).isLinked
 	}
 	if err := checkNextQuorum(m.verifier.MemberSet, &protocol.Change{}, "linkedCount", isLinked); err != nil {
-		return fmt.Errorf("%w; %s", err, stallAdvice)
+		return fmt.Errorf("%w; a standby has no links, so use the node that holds the lease; otherwise %s", err, stallAdvice)
 	}
 	age := min(time.UnixMilli(m.now.GetUnixMillis()).Sub(time.UnixMilli(m.head.Header.TimeUnixMillis)), m.now.Monotonic-m.startedAt)
 	// A stall for lack of the named set ends only through submissions.
