@@ -103,7 +103,7 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
         if (ledger.putIfAbsent("member", member) == null) { // Keys are unique only for one member id, and a firm that leaves and joins gets another.
             saveLedger(ledger);
         }
-        boolean hasSameMember = ledger.get("member") == member;
+        boolean hasSameMember = ledger.get("member") == member, canPost = hasSameMember && !status.get("state").equals("left");
         if (ledger.putIfAbsent("next_batch", firstBatch) == null) {
             ledger.put("first_batch", firstBatch);
             firstSavedBatch = appliedBatch; // The gateway may prune an earlier position before the next run.
@@ -116,10 +116,10 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
 
         // The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
         try (var stream = sendRequest("/v1/stream?from_batch=" + ledger.get("next_batch"), null)) {
-            for (int start = settledCount; hasSameMember && start < keys.size(); start += MAX_ENTRY_COUNT) {
+            for (int start = settledCount; canPost && start < keys.size(); start += MAX_ENTRY_COUNT) {
                 postPayments(keys.subList(start, Math.min(keys.size(), start + MAX_ENTRY_COUNT)), ledger);
             }
-            boolean isSettled = (settledCount == keys.size() || !hasSameMember) && ledger.get("next_batch") > appliedBatch;
+            boolean isSettled = (settledCount == keys.size() || !canPost) && ledger.get("next_batch") > appliedBatch;
             for (long saveTime = System.nanoTime(); !isSettled; ) {
                 var line = parseFields(readLine(stream));
                 if (line.get("type").equals("batch")) {
@@ -127,7 +127,7 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
                     if (settledCount > 0) { // Payments become final in their order, so the ledger has seen each one since the first.
                         ledger.put("first_attempt_batch", ledger.get("next_batch"));
                     }
-                    isSettled = (settledCount == keys.size() || !hasSameMember) && ledger.get("next_batch") > appliedBatch;
+                    isSettled = (settledCount == keys.size() || !canPost) && ledger.get("next_batch") > appliedBatch;
                     if (isSettled || ledger.get("next_batch") > firstSavedBatch && System.nanoTime() - saveTime >= 0) {
                         ledger.putAll(Map.of("settled_count", (long) settledCount, "settled_crc32", computeChecksum(settledCount)));
                         saveLedger(ledger);
@@ -149,6 +149,9 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
         if (!hasSameMember) {
             exitWithError("the gateway has member=%s, expected the ledger's member=%s; if that is this firm's former id and has left before next_batch=%s, write the new id into the ledger"
                 .formatted(member, ledger.get("member"), ledger.get("next_batch")));
+        }
+        if (settledCount < keys.size()) {
+            exitWithError("the firm has left, and the ledger has seen no payment from key=" + keys.get(settledCount) + " on; GET /v1/queue lists the dropped ones");
         }
         if (ledger.getOrDefault("settled_batch", 0L) >= firstBatch) {
             System.out.println(fetchLine("/v1/batches/%s/entries/%s/proof?wait=20s".formatted(ledger.get("settled_batch"), ledger.get("settled_index")), null));

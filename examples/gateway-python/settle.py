@@ -103,6 +103,7 @@ def settle_payments(gateway, payments, ledger_path):
         ledger["member"] = status["member"]
         save_ledger(ledger_path, ledger)
     has_same_member, first_saved_batch = ledger["member"] == status["member"], 0
+    can_post = has_same_member and status["state"] != "left"
     if "next_batch" not in ledger:
         ledger["first_batch"] = ledger["next_batch"] = status["first_batch"]
         first_saved_batch = status["applied_batch"]  # The gateway may prune an earlier position before the next run.
@@ -111,11 +112,11 @@ def settle_payments(gateway, payments, ledger_path):
         sys.exit(f"the payments file does not start with the ledger's settled_count={ledger['settled_count']} payments, expected a file that only grows")
 
     def is_complete():
-        return (ledger["settled_count"] == len(keys) or not has_same_member) and ledger["next_batch"] > status["applied_batch"]
+        return (ledger["settled_count"] == len(keys) or not can_post) and ledger["next_batch"] > status["applied_batch"]
 
     # The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
     with gateway.send_request(f"/v1/stream?from_batch={ledger['next_batch']}") as stream:
-        if has_same_member:
+        if can_post:
             post_payments(gateway, payments, ledger)
         is_settled, save_time = is_complete(), 0
         while not is_settled:
@@ -137,6 +138,8 @@ def settle_payments(gateway, payments, ledger_path):
     if not has_same_member:
         sys.exit(f"the gateway has member={status['member']}, expected the ledger's member={ledger['member']}; "
                  f"if that is this firm's former id and has left before next_batch={ledger['next_batch']}, write the new id into the ledger")
+    if ledger["settled_count"] < len(keys):
+        sys.exit(f"the firm has left, and the ledger has seen no payment from key={keys[ledger['settled_count']]} on; GET /v1/queue lists the dropped ones")
     if ledger.get("settled_batch", 0) >= status["first_batch"]:
         print(json.dumps(gateway.fetch_json(f"/v1/batches/{ledger['settled_batch']}/entries/{ledger['settled_index']}/proof?wait=20s")))
 
