@@ -15,6 +15,9 @@ Those witnesses and the `q - 1` members that reserve a round for the first machi
 A bare quorum can end the rivals' rounds only with this member's skip votes, because abstentions need `q + 1`. So in those rounds, and in unreserved ones, it abstains at once, and skips only after `q - 1` others have skipped or abstained.
 They send it their votes. With a remote signer the node applies these rules; the signer trusts its node's horizon after `recover`, as before.
 
+The first form of this fix still counted a witness of an earlier, lower ballot, and adopted the higher one when that member accepted it. A model testing it on real processes had the first machine raise its ballot in between.
+The node now keeps one ballot until a member reports a rival's that is as high, and then needs all its witnesses again (`consensus.RecoverNeedsWitnessesOfItsHighestBallot`). The model had assumed one ballot for each log.
+
 **What remains.** The first machine may hold a prepare certificate that the `q - 1` others lack, and commit. Their replies and votes are the same if it died without that certificate, and then the stall must end, so no rule avoids that skip vote.
 With `2q - n - 1` liars, the two machines can also share any round.
 

@@ -31,9 +31,10 @@ type testMember struct {
 	signer       *signer.Signer
 	engine       *consensus.Engine
 	now          consensus.Instant
-	// These are the latest that the member has sent. probe is from a recovery request.
+	// These are the latest that the member has sent. probe and ballot are from a recovery request.
 	anchor *wire.Anchor
 	probe  wire.Probe
+	ballot uint64
 	reply  *wire.RecoveryReply
 	signed []protocol.Statement
 	// isGrantOutdated is set once an action has had that field.
@@ -104,7 +105,7 @@ func (m *testMember) runFor(duration time.Duration) {
 		for _, send := range actions.Sends {
 			switch body := send.Message.Body.(type) {
 			case *wire.RecoveryRequest:
-				m.probe = body.Probe
+				m.probe, m.ballot = body.Probe, body.Ballot
 			case *wire.Anchor:
 				m.anchor = body
 			case *wire.RecoveryReply:
@@ -316,4 +317,28 @@ func TestRecoveringMemberVotesForNoHeaderUpToHorizon(t *testing.T) {
 	for _, signed := range m.signed {
 		require.True(t, signed.Type.SkipsRound(), "signed a %s", signed)
 	}
+}
+
+// Member 1 has accepted a ballot that the first machine has superseded since, and may have reserved further rounds for that machine.
+func TestRecoverNeedsWitnessesOfItsHighestBallot(t *testing.T) {
+	m := startWithLostLog(t, testnet.New(4, 1, parameters))
+	m.acceptRisk()
+	m.restartProcess()
+	deliverReply := func(sender protocol.MemberID, reservation protocol.Reservation) {
+		reply := &wire.RecoveryReply{Nonce: m.probe.Nonce, IsFencing: reservation.Ballot > reservation.RivalBallot, Reservation: reservation}
+		reply.Reservation.LastRound = unlimitedReservation.LastRound
+		m.engine.HandleMessage(m.now, sender, &wire.Message{Progress: wire.Progress{Round: 1}, Body: reply})
+	}
+	rivalBallot := m.ballot + 1
+	deliverReply(1, protocol.Reservation{Ballot: m.ballot})
+	deliverReply(2, protocol.Reservation{RivalBallot: rivalBallot})
+	deliverReply(3, protocol.Reservation{RivalBallot: rivalBallot})
+	m.runFor(time.Second)
+	require.Greater(t, m.ballot, rivalBallot)
+	deliverReply(2, protocol.Reservation{Ballot: m.ballot, RivalBallot: rivalBallot})
+	m.runFor(3 * time.Second)
+	require.Empty(t, m.signed)
+	deliverReply(1, protocol.Reservation{Ballot: m.ballot, RivalBallot: rivalBallot})
+	m.runFor(time.Second)
+	require.NotEmpty(t, m.signed)
 }

@@ -217,7 +217,7 @@ func (f *Fence) SelectBallot(previous uint64) uint64 {
 	return ballot
 }
 
-// DropWitnessesBelow precedes the first fencing request, which has ballot. A faulty member that has claimed a lower one would lower the log's ballot.
+// DropWitnessesBelow precedes the first fencing request with ballot. A faulty member that has claimed a lower one would lower the log's ballot.
 func (f *Fence) DropWitnessesBelow(ballot uint64) {
 	for member, stored := range f.replies {
 		stored.IsWitness = stored.IsWitness && stored.Ballot >= ballot

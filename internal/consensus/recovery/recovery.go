@@ -65,7 +65,7 @@ type progress struct {
 	formerHorizon *signer.Position
 	// isFencing is set once fencing requests have been sent.
 	isFencing bool
-	// ballot is that of the latest fencing request, and firstBallot that of the first.
+	// ballot is that of the latest fencing request, and firstBallot the lowest with which a witness counts.
 	ballot, firstBallot uint64
 	// fallbackStartedAt is the time of the latest batch in the rounds of a rival, or 0. headBatch is the latest batch.
 	fallbackStartedAt time.Duration
@@ -448,7 +448,11 @@ func (r *Recovery) repeatRequest() {
 	if m.HasReached(r.nextAskAt) {
 		r.nextAskAt = m.ScheduleAfter(r.getAskInterval() << min(r.askCount, maxBackoffCount))
 		r.askCount++
-		r.askPeers(sampleSize)
+		maxCount := sampleSize
+		if r.replaceRejectedBallot() {
+			maxCount = len(m.Members)
+		}
+		r.askPeers(maxCount)
 	}
 }
 

@@ -215,8 +215,7 @@ func (r *Recovery) selectBallot(isFencing bool) uint64 {
 	if !isFencing || r.buildClaimant().LacksKeys {
 		return 0
 	}
-	// A higher ballot could supersede a rival whose rounds the horizon does not cover.
-	if r.log.IsRiskAccepted() && r.fence.HasHorizon() {
+	if r.log.IsRiskAccepted() && r.ballot != 0 {
 		return r.ballot
 	}
 	if r.ballot = r.fence.SelectBallot(r.ballot); r.firstBallot == 0 && !r.hasLease {
@@ -224,6 +223,18 @@ func (r *Recovery) selectBallot(isFencing bool) uint64 {
 	}
 	r.firstBallot = cmp.Or(r.firstBallot, r.ballot)
 	return r.ballot
+}
+
+// replaceRejectedBallot reports whether a log with an accepted risk has just taken a higher ballot, for which it needs all its witnesses again.
+// That log, or its remote signer, adopts any ballot that q-1 members have accepted. So its horizon must come from witnesses of the highest one that it requests.
+func (r *Recovery) replaceRejectedBallot() bool {
+	if r.ballot == 0 || !r.HasQuorum || r.fence.HasHorizon() || !r.fence.LacksWitnessesAtRisk() || !r.fence.HasSupersedingRival(r.ballot) {
+		return false
+	}
+	r.ballot = r.fence.SelectBallot(r.ballot)
+	r.firstBallot = r.ballot
+	r.fence.DropWitnessesBelow(r.ballot)
+	return true
 }
 
 // raiseBallot asks for a higher ballot while some member holds a rival's, and q others can accept one. The member would otherwise tolerate one fault fewer for good.
