@@ -102,6 +102,9 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 // detectLaterRecord asks the peers before this process signs, because the data directory may be a backup, or may not show that it was superseded.
 func (gateway *gateway) detectLaterRecord(ctx context.Context) {
 	stored, period := *gateway.identity.record, gateway.Chain.GetLatest().Parameters.GetPeriod()
+	if gateway.order.isSole || gateway.identity.isUnchecked || gateway.config.AbandonsEarlierGateways {
+		gateway.Peers.AcceptEmptyAnswers()
+	}
 	if gateway.hasPublished() || stored.Role != peer.RoleActive {
 		return
 	}
@@ -111,6 +114,10 @@ func (gateway *gateway) detectLaterRecord(ctx context.Context) {
 		channels.WaitForDelay(ctx, period/10)
 	}
 	active := gateway.Peers.FindOwnRecords().Active
+	if active == stored && stored.GetStartBatch() <= gateway.order.settledBatch && gateway.Peers.CountPeers() > 0 {
+		// A peer of commit a5c6ce3f shows a later gateway only by refusing this record, and forgets that one at the next record.
+		gateway.Peers.AcceptEmptyAnswers()
+	}
 	gateway.identity.isRevoked = active.TLSKey != stored.TLSKey
 	if active != stored && active.Address != gateway.config.PeerAddress && len(gateway.Queue.GetSnapshot().Pending) > 0 {
 		gateway.processID = peer.NewProcessID(stored.GetStartBatch())

@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
@@ -186,29 +187,96 @@ func TestSupersededGatewayThatRestartsWithoutPeersTakesNoEntry(t *testing.T) {
 	})
 }
 
-func TestOnlyUsedDirectoryTrustsPeersOfEarlierRelease(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		var isEarlierRelease atomic.Bool
-		for _, f := range c.firms[:3] {
-			f.config.Testing.WrapHandler = func(route peer.Route, handler peer.Handler) peer.Handler {
-				return func(ctx context.Context, request *peer.Request) ([]byte, error) {
-					if emptyList := []byte{0, 0}; isEarlierRelease.Load() && strings.Contains(fmt.Sprint(route), "records") && request.BodySize <= len(emptyList) {
-						return emptyList, nil
-					}
-					return handler(ctx, request)
+// mockEarlierRelease makes the peers of firm 3 answer like commit a5c6ce3f once the result is set.
+func (c *cluster) mockEarlierRelease() *atomic.Bool {
+	isEarlierRelease := new(atomic.Bool)
+	for _, f := range c.firms[:3] {
+		f.config.Testing.WrapHandler = func(route peer.Route, handler peer.Handler) peer.Handler {
+			return func(ctx context.Context, request *peer.Request) ([]byte, error) {
+				if emptyList := []byte{0, 0}; isEarlierRelease.Load() && strings.Contains(fmt.Sprint(route), "records") && request.BodySize <= len(emptyList) {
+					return emptyList, nil
 				}
+				return handler(ctx, request)
 			}
 		}
-		first := c.firms[3]
+	}
+	return isEarlierRelease
+}
+
+func TestOnlyUsedDirectoryTrustsPeersOfEarlierRelease(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first, isEarlierRelease := c.firms[3], c.mockEarlierRelease()
 		second := first.addGateway(c.TempDir())
 		c.startAndWait(c.firms...)
-		first.stopGateway()
 		isEarlierRelease.Store(true)
-		c.startAndWait(first)
+		for range 2 {
+			first.stopGateway()
+			c.startAndWait(first)
+		}
 		first.postBacklog("a")
 		first.stopGateway()
 		second.startGateway()
 		second.requireWaitsForPeers()
+	})
+}
+
+func TestPeersOfEarlierReleaseCountOnlyIfTheySawFormerRecord(t *testing.T) {
+	for _, hasIdentity := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasIdentity=", hasIdentity), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				f, isEarlierRelease := c.firms[3], c.mockEarlierRelease()
+				setConnected := f.interceptDials()
+				c.startAndWait(c.firms...)
+				f.stopGateway()
+				isEarlierRelease.Store(true)
+				if setConnected(!hasIdentity); !hasIdentity {
+					require.NoError(c, os.Remove(filepath.Join(f.config.DataDirectory, "identity")))
+				}
+				for range 2 {
+					f.startGateway()
+					time.Sleep(8 * period)
+					setConnected(true)
+					f.requireWaitsForPeers()
+					f.stopGateway()
+				}
+			})
+		})
+	}
+}
+
+func TestCleanMovesNeedNoOptionAfterOutageOfPeer(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		latest := c.firms[3]
+		c.startAndWait(c.firms...)
+		c.firms[0].stopGateway()
+		for index := range 5 {
+			latest.stopGateway()
+			latest = latest.addGateway(c.TempDir())
+			if c.startAndWait(latest); index == 0 {
+				time.Sleep(peer.SecondaryBatchCount * period)
+				c.startAndWait(c.firms[0])
+				time.Sleep(12 * period)
+			}
+		}
+	})
+}
+
+func TestEvictedReportRevivesNoPredecessor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f, keys := c.firms[3], c.chain.sets[0]
+		services := f.exposeServices()
+		c.startAndWait(c.firms...)
+		addRecord := func(batch uint64, role peer.Role, address string) {
+			record := peer.Record{Member: f.member, Batch: batch, Role: role, ProcessID: peer.NewProcessID(1), Address: address}
+			record.Signature = keys.Keys[3].SignIdentity(protocol.GatewayRecord.BuildMessage(keys.Verifier.NetworkID, batch, record.ComputeDigest()))
+			require.NoError(c, services.Load().Peers.AddRecord(record))
+		}
+		addRecord(1, peer.RoleActive, "former0:1")
+		require.Len(c, services.Load().Peers.FindOwnRecords().Predecessors, 1)
+		for index := range uint64(4) {
+			addRecord(2+index, peer.RoleDrained, fmt.Sprintf("former%d:1", index))
+		}
+		require.Empty(c, services.Load().Peers.FindOwnRecords().Predecessors)
 	})
 }
 

@@ -156,6 +156,9 @@ func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecord
 		sameKind := slices.DeleteFunc(slices.Clone(secondaries), func(secondary *verifiedRecord) bool { return secondary.HasTLSKey() != added.HasTLSKey() })
 		if held.secondaries = secondaries; len(sameKind) > maxSecondaryCount {
 			evicted := sameKind[max(0, slices.IndexFunc(sameKind, func(secondary *verifiedRecord) bool { return !secondary.MayHaveEntries() }))]
+			held.predecessors = slices.DeleteFunc(slices.Clone(held.predecessors), func(predecessor *verifiedRecord) bool {
+				return predecessor.Address == evicted.Address && held.hasReported(predecessor)
+			})
 			held.secondaries = slices.DeleteFunc(secondaries, func(secondary *verifiedRecord) bool { return secondary == evicted })
 		}
 		return held.prunePredecessors(true), slices.Contains(held.secondaries, added)
@@ -339,14 +342,18 @@ func (directory *directory) listMembers() (members []memberRecords) {
 	return members
 }
 
-// listRecords returns the valid records of listMembers. The report of an active gateway's stop spreads for as long as its active record.
+// listRecords returns the valid records of listMembers. The report of an active gateway's stop spreads for as long as its active record,
+// and so do those of other addresses, which a peer that was down needs to remove its predecessors.
 func (directory *directory) listRecords() (records recordList) {
 	for _, held := range directory.listMembers() {
 		valid := directory.listValidRecords(held)
 		records = append(records, valid...)
 		for _, secondary := range held.secondaries {
-			if len(valid) > 0 && valid[0].Role == RoleActive && secondary.Address == valid[0].Address && secondary.supersedesRecord(held.active) &&
-				!secondary.HasTLSKey() && !slices.Contains(valid, secondary.Record) && !directory.isMisdated(secondary) {
+			if len(valid) == 0 || valid[0].Role != RoleActive || slices.Contains(valid, secondary.Record) || directory.isMisdated(secondary) {
+				continue
+			}
+			hasActiveAddress := secondary.Address == valid[0].Address
+			if hasActiveAddress && secondary.supersedesRecord(held.active) && !secondary.HasTLSKey() || !hasActiveAddress && secondary.Role == RoleDrained {
 				records = append(records, secondary.Record)
 			}
 		}

@@ -90,7 +90,8 @@ type Network struct {
 	handlers   map[Route]Handler
 	credential atomic.Pointer[credential]
 	// settledBatch is the last argument of SetSettledBatch.
-	settledBatch atomic.Uint64
+	settledBatch        atomic.Uint64
+	acceptsEmptyAnswers atomic.Bool
 	// writtenVersion is the directory's version at the last call of WriteRecords that has returned.
 	writtenVersion channels.Watermark
 

@@ -107,9 +107,11 @@ func (network *Network) isAwaitedAfterRemoval(sender *Record) bool {
 // SetSettledBatch makes FindEarlierDrainingGateway ignore the expired records of the processes that have started up to batch.
 func (network *Network) SetSettledBatch(batch uint64) { network.settledBatch.Store(batch) }
 
+// AcceptEmptyAnswers makes RefreshOwnRecords count the peers of commit a5c6ce3f, which list no record.
+func (network *Network) AcceptEmptyAnswers() { network.acceptsEmptyAnswers.Store(true) }
+
 // RefreshOwnRecords asks the connected peers for the records of this member, and reports whether CountRequiredAnswers of them have answered before ctx ends.
-// An answer counts only if it shows that the peer has stored this gateway's record or a later one.
-// Commit a5c6ce3f answers with no record, which suffices only after SetSettledBatch: it refuses the former record of a superseded gateway, but hides all from a new one.
+// An answer counts only if it shows that the peer has stored this gateway's record or a later one, or after AcceptEmptyAnswers.
 func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
 	requiredCount := network.CountRequiredAnswers()
 	return network.CountPeers() >= requiredCount && network.exchangeWithPeers(ctx, nil, false) == requiredCount
@@ -152,7 +154,7 @@ func (network *Network) exchangeWithPeers(ctx context.Context, records recordLis
 			requestCount++
 			go func() {
 				received, isAnswered := network.exchangeRecords(ctx, link.transport, active.Address, records)
-				answered <- isAnswered && (dialsPeers || len(received) == 0 && network.settledBatch.Load() > 0 || slices.ContainsFunc(received, isCurrent))
+				answered <- isAnswered && (dialsPeers || len(received) == 0 && network.acceptsEmptyAnswers.Load() || slices.ContainsFunc(received, isCurrent))
 			}()
 		}
 	}
