@@ -28,10 +28,13 @@ An earlier note rejected the second rule, because `f` liars and one misled node 
 **A flood still decided.** The repeats ended after 10 s, began only with a new handover, and stopped once the forgers' answers outnumbered the declines. Forgers that withheld every handover then linked first.
 A port now answers a query for one handover's certificate without a rate limit: about 600 bytes, and no lock of the manager. The node compares each port whose pages it lacks by a binary search.
 A contradicting certificate ends the start, and one that it lacks holds the start until a page gets through. That also covers the pages after the first 10 s.
-A liar cannot hold a start with a real certificate that it alone has collected, because the voters complete the handover from their stored set.
-Tests: `node.FloodedPortRefutesForgedHandover`, `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover`, `transport.OnlyReadOnlyHandoverRequestsHaveNoRateLimit`, `members.ComparisonWithDecliningSourceFindsEachDifference`, `members.StoredCandidateCompletesWithheldHandover`.
+A further model showed on real processes that one liar could then hold a start for good, with a real certificate, if the honest members had moved: they can offer their addresses only to an open port.
+So after 10 s the node asks every member, and waits on only if over `f` of them, or most of its bootstrap addresses, have shown one (`node.LiarThatWithholdsHandoverDoesNotPreventStart`, `members.OnlyOverAThirdOrMostBootstrapAddressesHoldStart`).
+A flood can therefore still hide a handover from a node that reaches at most `f` honest ports, if the forgers withhold theirs until it links.
+That version also took a certificate that `member.set` refutes for a conflict, or completed it from a stored set (`members.RefusedCertificateNeitherConflictsNorIsAwaited`).
+Tests: `node.FloodedPortRefutesForgedHandover`, `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover`, `transport.OnlyReadOnlyHandoverRequestsHaveNoRateLimit`, `members.ComparisonWithDecliningSourceFindsEachDifference`.
 On four real processes whose ports each got up to 500 queries a second from the node's own address, 6 of 6 starts lacked the handovers before the fix, and none after it.
-The cost: those starts took 6 to 37 s, and a node that has missed a handover has no API until it holds all of them. If every honest copy of a named set [is lost](bug-lost-named-set-stops-batches.md), a liar with its certificate can hold a start too; the log names its address.
+The cost: those starts took 6 to 37 s, and a node that has missed a handover has no API until it holds all of them.
 
 **A start, takeover or handover forgot the dispute,** so the node served the forgery until its links had compared again, and for good if it had none.
 The dispute is now stored in `handovers.disputed`, and ends only when over `f` members of the latest set agree, or a standby's undisputed holder does. An agreeing digest therefore gets a reply too.

@@ -164,24 +164,30 @@ func TestEmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover(t *testing.T) {
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
 	var isFloodOver, hasOpenedLinks atomic.Bool
 	serveHandovers(t, cluster, 1, 0)
-	serveHandovers(t, cluster, 2, 0)
-	declinedCount := serveFloodedPort(t, cluster, 3, buildRotationHandover(t, cluster, 0, 1, 2, 3), &isFloodOver)
+	handover := buildRotationHandover(t, cluster, 0, 1, 2, 3)
+	serveFloodedPort(t, cluster, 2, handover, &isFloodOver)
+	declinedCount := serveFloodedPort(t, cluster, 3, handover, &isFloodOver)
 	cluster.Members[0].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
 		hasOpenedLinks.Store(true)
 		return transport.NewMesh(configuration)
 	}
-	for range 2 {
-		cluster.StartMember(0)
-		declinedCount.Store(0)
-		require.Eventually(t, func() bool { return declinedCount.Load() >= 3 }, 20*time.Second, 10*time.Millisecond)
-		require.False(t, hasOpenedLinks.Load())
-		cluster.StopMember(0)
-	}
 	cluster.StartMember(0)
+	require.Eventually(t, func() bool { return declinedCount.Load() >= 3 }, 20*time.Second, 10*time.Millisecond)
+	cluster.StopMember(0)
+	cluster.StartMember(0)
+	require.Never(t, hasOpenedLinks.Load, 12*time.Second, 50*time.Millisecond, "one of the two ports is honest, so the wait has no timeout")
 	isFloodOver.Store(true)
 	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
 	require.NoError(t, cluster.Members[0].Client.FetchHandovers(t.Context()))
 	require.NotNil(t, cluster.Trust.GetHandover(1))
+}
+
+func TestLiarThatWithholdsHandoverDoesNotPreventStart(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	serveFloodedPort(t, cluster, 3, buildRotationHandover(t, cluster, 0, 1, 2, 3), new(atomic.Bool))
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
 }
 
 func TestInvalidHandoverCertificateDoesNotPreventStart(t *testing.T) {

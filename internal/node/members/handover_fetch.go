@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/channels"
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -34,9 +33,6 @@ const (
 	maxRefetchDelay = 500 * time.Millisecond
 )
 
-// errHandoverMissing means that a source has supplied the valid certificate of a handover, but none has supplied its member set.
-var errHandoverMissing = errors.New("no peer has supplied a certified handover")
-
 // handoverSource is a peer port that has supplied the handovers up to setNumber.
 type handoverSource struct {
 	address   string
@@ -49,23 +45,36 @@ type handoverSource struct {
 	isIncomplete bool
 	// isSlow is set once a page has arrived in part. Later ones have the transport's timeout instead of fetchPageTimeout.
 	isSlow bool
+	// certificate is the latest valid result of findFirstDifference, or nil. Its handover is to the member set certifiedNumber.
+	certificate     *protocol.LeaderCertificate
+	certifiedNumber uint32
 }
 
 // FetchHandovers asks several peer ports for the handovers that this node lacks, and waits for all of them. If two supply valid
-// handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. While one is certified but missing, it asks again until ctx ends.
-// It precedes RunManager and every link.
+// handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. While one is certified but missing, it asks again:
+// for fetchTimeout after the last progress, and until ctx ends if an honest member holds it. It precedes RunManager and every link.
 func (service *Service) FetchHandovers(ctx context.Context) error {
 	defer service.lockManager()()
 	sources := sampleSources(service.manager, service.trust)
 	err := service.trust.AddAtomically(func(staged *protocol.TrustStore) error {
-		warnings := rate.Sometimes{Interval: fetchTimeout}
-		for {
-			err := fetchAndCompare(ctx, staged, sources, service.manager.ListCandidates())
-			if !errors.Is(err, errHandoverMissing) {
-				return cmp.Or(err, ctx.Err())
+		warnings, hasAskedAll := rate.Sometimes{Interval: fetchTimeout}, false
+		for deadline := time.Now().Add(fetchTimeout); ; channels.WaitForDelay(ctx, rand.N(maxRefetchDelay)) {
+			previous := staged.GetLatestVerifier()
+			if err := cmp.Or(fetchAndCompare(ctx, staged, sources), ctx.Err()); err != nil {
+				return err
 			}
-			warnings.Do(func() { service.logger.Warn("this node starts once it has every handover", "error", err) })
-			channels.WaitForDelay(ctx, rand.N(maxRefetchDelay))
+			holders := listMissingHandoverHolders(staged, sources)
+			if len(holders) == 0 || hasAskedAll && !service.includesHonestHolder(holders) {
+				return nil
+			}
+			warnings.Do(func() {
+				service.logger.Warn("this node waits for a handover of which peers have supplied only the certificate; if that lasts, list current members in bootstrap_addresses", "addresses", holders)
+			})
+			if staged.GetLatestVerifier() != previous {
+				deadline = time.Now().Add(fetchTimeout)
+			} else if !hasAskedAll && time.Now().After(deadline) {
+				hasAskedAll, sources = true, addSources(sources, service.manager.SampleAddresses(protocol.MaxMemberCount), service.trust)
+			}
 		}
 	})
 	if errors.Is(err, protocol.ErrConflictingHandover) {
@@ -82,44 +91,66 @@ func (service *Service) FetchHandovers(ctx context.Context) error {
 	return nil
 }
 
-func sampleSources(manager *membership.Manager, trust *protocol.TrustStore) (sources []*handoverSource) {
-	for _, address := range manager.SampleAddresses(fetchSourceCount) {
-		sources = append(sources, &handoverSource{address: address, setNumber: trust.GetLatestVerifier().MemberSet.Number})
+// listMissingHandoverHolders returns the addresses that have supplied the certificate of a handover which trust lacks.
+func listMissingHandoverHolders(trust *protocol.TrustStore, sources []*handoverSource) (addresses []string) {
+	for _, source := range sources {
+		if source.certifiedNumber > trust.GetLatestVerifier().MemberSet.Number {
+			addresses = append(addresses, source.address)
+		}
+	}
+	return addresses
+}
+
+// includesHonestHolder reports whether holders are the addresses of more members than can be faulty, or most of the bootstrap addresses.
+// Fewer could withhold the handover for good, while the honest members can reach this node only at its peer port.
+func (service *Service) includesHonestHolder(holders []string) bool {
+	members, memberCount := service.trust.GetLatestVerifier().MemberSet.Members, 0
+	for _, member := range members {
+		if slices.Contains(holders, service.manager.GetAddress(member.ID)) {
+			memberCount++
+		}
+	}
+	bootstrap := service.identity.config.BootstrapAddresses
+	others := slices.DeleteFunc(slices.Clone(bootstrap), func(address string) bool { return slices.Contains(holders, address) })
+	return memberCount > protocol.ComputeFaultLimit(len(members)) || 2*len(others) < len(bootstrap)
+}
+
+func sampleSources(manager *membership.Manager, trust *protocol.TrustStore) []*handoverSource {
+	return addSources(nil, manager.SampleAddresses(fetchSourceCount), trust)
+}
+
+// addSources appends those of addresses that sources lacks.
+func addSources(sources []*handoverSource, addresses []string, trust *protocol.TrustStore) []*handoverSource {
+	for _, address := range addresses {
+		if !slices.ContainsFunc(sources, func(source *handoverSource) bool { return source.address == address }) {
+			sources = append(sources, &handoverSource{address: address, setNumber: trust.GetLatestVerifier().MemberSet.Number})
+		}
 	}
 	return sources
 }
 
-// fetchAndCompare adds the valid handovers of sources to trust, and compares the result with the sources whose pages it lacks.
-// The error is [protocol.ErrConflictingHandover] or errHandoverMissing.
-func fetchAndCompare(ctx context.Context, trust *protocol.TrustStore, sources []*handoverSource, candidates []consensus.Candidate) error {
+// fetchAndCompare adds the valid handovers of sources to trust, and compares the result with the sources whose pages it lacks. It fails only on a conflict.
+func fetchAndCompare(ctx context.Context, trust *protocol.TrustStore, sources []*handoverSource) error {
 	if err := fetchPages(ctx, trust, slices.Clone(sources)); err != nil {
 		return err
 	}
-	differences := make([]*wire.HandoverResponse, len(sources))
 	var queries sync.WaitGroup
-	for index, source := range sources {
+	for _, source := range sources {
 		if source.isIncomplete {
-			queries.Go(func() { differences[index] = source.findFirstDifference(ctx, trust) })
+			queries.Go(func() {
+				if difference := source.findFirstDifference(ctx, trust); difference != nil {
+					source.certifiedNumber, source.certificate = difference.Number, &difference.Certificate
+				}
+			})
 		}
 	}
 	queries.Wait()
-	var missingErr error
-	for index, difference := range differences {
-		if difference == nil {
-			continue
-		}
-		if isOtherHandover(trust.GetHandover(difference.Number), &difference.Certificate) {
-			return fmt.Errorf("the peer at %s contradicts another: %w: memberSetNumber=%d", sources[index].address, protocol.ErrConflictingHandover, difference.Number)
-		}
-		missingErr = fmt.Errorf("%w: the peer at %s has the certificate for memberSetNumber=%d", errHandoverMissing, sources[index].address, difference.Number)
-		// A faulty collector may be the only holder of a certificate. The members that voted for it hold its set, so it cannot keep them from starting.
-		for _, candidate := range candidates {
-			if next := candidate.Verifier; next.MemberSet.Number == difference.Number && next.MemberSetHash == difference.Certificate.Header.NextMemberSetHash {
-				trust.AddVerifiedHandover(&difference.Certificate, next)
-			}
+	for _, source := range sources {
+		if source.certificate != nil && isOtherHandover(trust.GetHandover(source.certifiedNumber), source.certificate) {
+			return fmt.Errorf("the peer at %s contradicts another: %w: memberSetNumber=%d", source.address, protocol.ErrConflictingHandover, source.certifiedNumber)
 		}
 	}
-	return missingErr
+	return nil
 }
 
 // isOtherHandover is false if held is nil.
@@ -149,6 +180,11 @@ func (source *handoverSource) findFirstDifference(ctx context.Context, trust *pr
 	}
 	if retired := trust.GetVerifier(difference.Number - 1); difference.Certificate.Header.MemberSetHash != retired.MemberSetHash ||
 		!retired.IsHandover(&difference.Certificate.Header) || retired.VerifyCertificate(&difference.Certificate) != nil {
+		return nil
+	}
+	// The hook refuses a handover that member.set refutes.
+	unverified := &protocol.Handover{Certificate: difference.Certificate, Update: protocol.SetUpdate{Number: difference.Number}}
+	if checkHandovers := trust.Hooks.CheckHandovers; checkHandovers != nil && checkHandovers([]*protocol.Handover{unverified}) != nil {
 		return nil
 	}
 	return difference

@@ -2,12 +2,13 @@ package members
 
 import (
 	"net"
+	"strconv"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
@@ -53,22 +54,40 @@ func TestComparisonWithDecliningSourceFindsEachDifference(t *testing.T) {
 	const heldCount = 5
 	held := buildHandovers(heldCount, 0).Trust
 	compareWith := func(count, variedNumber int) error {
-		return fetchAndCompare(t.Context(), held, serveCertificates(t, buildHandovers(count, variedNumber).Trust), nil)
+		return fetchAndCompare(t.Context(), held, serveCertificates(t, buildHandovers(count, variedNumber).Trust))
 	}
 	for number := 1; number <= heldCount; number++ {
 		require.NoError(t, compareWith(number, 0), "the source has %d of the same handovers", number)
 		require.ErrorIs(t, compareWith(number, number), protocol.ErrConflictingHandover, "its last handover %d differs", number)
 		require.ErrorIs(t, compareWith(heldCount+2, number), protocol.ErrConflictingHandover, "its handovers differ from %d", number)
 	}
-	require.ErrorIs(t, compareWith(heldCount+2, 0), errHandoverMissing)
+	ahead := serveCertificates(t, buildHandovers(heldCount+2, 0).Trust)
+	require.NoError(t, fetchAndCompare(t.Context(), held, ahead))
+	require.Len(t, listMissingHandoverHolders(held, ahead), 1)
 }
 
-func TestStoredCandidateCompletesWithheldHandover(t *testing.T) {
-	held, source := buildHandovers(0, 0).Trust, buildHandovers(1, 0)
-	sources := serveCertificates(t, source.Trust)
-	require.ErrorIs(t, fetchAndCompare(t.Context(), held, sources, []consensus.Candidate{{Verifier: buildHandovers(1, 1).Verifier}}), errHandoverMissing)
-	require.Empty(t, held.ListHandovers(), "the candidate is another set")
-	require.ErrorIs(t, fetchAndCompare(t.Context(), held, sources, []consensus.Candidate{{Verifier: source.Verifier}}), errHandoverMissing)
-	require.NoError(t, fetchAndCompare(t.Context(), held, sources, nil))
-	require.Equal(t, source.Verifier.MemberSetHash, held.GetLatestVerifier().MemberSetHash)
+func TestRefusedCertificateNeitherConflictsNorIsAwaited(t *testing.T) {
+	for heldCount := range 2 {
+		held, sources := buildHandovers(heldCount, 0).Trust, serveCertificates(t, buildHandovers(1, 1).Trust)
+		held.Hooks.CheckHandovers = func(handovers []*protocol.Handover) error {
+			require.EqualValues(t, 1, handovers[0].Update.Number)
+			return protocol.ErrUnknownMemberSet
+		}
+		require.NoError(t, fetchAndCompare(t.Context(), held, sources))
+		require.Empty(t, listMissingHandoverHolders(held, sources))
+	}
+}
+
+func TestOnlyOverAThirdOrMostBootstrapAddressesHoldStart(t *testing.T) {
+	trust, addresses := testnet.New(7, 1, protocol.GetDefaultParameters()).Trust, make([]protocol.AddressRecord, 7)
+	for index := range addresses {
+		addresses[index].Address = strconv.Itoa(index)
+	}
+	service := &Service{
+		trust: trust, identity: NewIdentity(&config.Config{BootstrapAddresses: []string{"a", "b"}}, trust),
+		manager: membership.New(membership.Config{Trust: trust, Self: membership.NoMember, GenesisAddresses: addresses}, protocol.Instant{}, nil),
+	}
+	require.False(t, service.includesHonestHolder([]string{"1", "2", "a"}))
+	require.True(t, service.includesHonestHolder([]string{"1", "2", "3"}))
+	require.True(t, service.includesHonestHolder([]string{"a", "b"}))
 }

@@ -38,7 +38,7 @@ func (query *RemovalQuery) FetchRemoval(ctx context.Context, config Config) erro
 	return config.Trust.AddAtomically(func(staged *protocol.TrustStore) error {
 		_, err := staged.AddHandovers(query.untrusted)
 		if err == nil {
-			err = fetchAndCompare(ctx, staged, sources, manager.ListCandidates())
+			err = fetchAndCompare(ctx, staged, sources)
 		}
 		if query.untrusted = staged.ListHandovers()[trustedCount:]; errors.Is(err, protocol.ErrConflictingHandover) {
 			query.conflict = err
