@@ -33,3 +33,9 @@ The first test of this row used the lab's own `power_loss`, and did not reproduc
 | `evidence-flood` | 1 | no slot missed; the wait's p99 rose from 52 to 679 ms; the last proof took 6.2 s |
 
 Builds and unit tests ran beside these at the lowest priority.
+
+## Three runs of the fault scenarios
+
+[Performance](../docs/performance.md#faults) has the runs of 4b8b7ce4 and a5c6ce3f. Both commits miss slots while `crash-loops` and `hosts-power-loss` restart ten members every 1.5 s, most in the runs with the most steal.
+That fits the cause above, but those runs have no profile. The one late catch-up of `split-partition`, 3.7 s, was not traced; a5c6ce3f took 1.8 to 2.97 s.
+The longer wait in `hosts-power-loss` is attributed to the further recovery messages from the saturated host and from the small difference at 60 members, not from a profile.
