@@ -9,3 +9,9 @@ Found by a model that ran the tests from a fresh clone and on busy cores. None o
 
 The race step once crashed in `internal/gateway` with `ThreadSanitizer: CHECK failed`, which is [Go's issue 78156](https://go.dev/issue/78156): `unlockAndRun` in the runtime gives all timers of a synctest bubble one race context, on any thread.
 Those tests now run with `GOMAXPROCS=1`, one process each. Other packages use fewer timers in a bubble, and have not crashed.
+
+## The archive's power-loss test
+
+`TestSurvivePowerLossKillAndFullDisk` panicked with seed 5 in about one run of a hundred. The archive syncs its dirty directories in map order, so a full disk fails a different sync from run to run.
+A file could thus be synced without its directory entry. The model of a power loss removed that file but kept its synced content, and later took a shorter file of that name for it.
+The model now forgets the content too. No assertion changed, and 1,200 runs of that seed pass.

@@ -72,6 +72,7 @@ func (disk *diskModel) cutPower(t *testing.T, random *rand.Rand, directory strin
 		}
 		if !disk.durablePaths[path] && random.IntN(2) == 0 {
 			require.NoError(t, os.Remove(path))
+			delete(disk.durableContents, path)
 			continue
 		}
 		content, durable := contents[path], disk.durableContents[path]
