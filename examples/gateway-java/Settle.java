@@ -158,10 +158,10 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
         }
     }
 
-    /** Without first_attempt_batch, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again. */
+    /** With first_attempt_batch=1, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again. */
     private void postPayments(List<String> keys, Map<String, Long> ledger) throws IOException {
         String entries = keys.stream().map(key -> "{\"key\":\"%s\",\"data\":\"%s\"}".formatted(key, encodeData(key))).collect(Collectors.joining(","));
-        String answer = fetchLine("/v1/entries", "{\"entries\":[%s],\"first_attempt_batch\":%s}".formatted(entries, ledger.get("first_attempt_batch")));
+        String answer = fetchLine("/v1/entries", "{\"entries\":[%s],\"first_attempt_batch\":%s}".formatted(entries, ledger.getOrDefault("first_attempt_batch", 1L)));
         for (String element : answer.split("\\},\\{")) {
             var state = parseFields(element);
             if (state.get("status").equals("dropped") || state.get("status").equals("final") && Long.parseLong(state.get("batch")) < ledger.get("next_batch")) {

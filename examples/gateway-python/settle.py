@@ -85,11 +85,11 @@ def apply_entry(ledger, entry):
 
 
 def post_payments(gateway, payments, ledger):
-    """Without first_attempt_batch, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again."""
+    """With first_attempt_batch=1, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again."""
     keys = list(payments)
     for start in range(ledger["settled_count"], len(keys), MAX_ENTRY_COUNT):
         entries = [{"key": key, "data": payments[key].hex()} for key in keys[start : start + MAX_ENTRY_COUNT]]
-        for state in gateway.fetch_json("/v1/entries", {"entries": entries, "first_attempt_batch": ledger.get("first_attempt_batch")})["entries"]:
+        for state in gateway.fetch_json("/v1/entries", {"entries": entries, "first_attempt_batch": ledger.get("first_attempt_batch", 1)})["entries"]:
             if state["status"] == "dropped" or state["status"] == "final" and state["batch"] < ledger["next_batch"]:
                 sys.exit(f"key={state['key']} has status={state['status']} batch={state['batch']}, expected an entry from next_batch={ledger['next_batch']} on")
 

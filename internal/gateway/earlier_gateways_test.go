@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -307,6 +309,28 @@ func TestSupersededGatewayOfRemovedFirmLearnsOutcomesUnlessAbandoned(t *testing.
 			})
 		})
 	}
+}
+
+func TestKnownIssueEarlierGatewayOfRemovedFirmStaysUndecidedAfterRotation(t *testing.T) {
+	const handoverBatch = 60
+	edits := []testnet.Edit{{Rotating: []protocol.MemberID{4}}, {Leaving: []protocol.MemberID{4}}}
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch / 2 }
+	runCluster(t, clusterOptions{memberCount: 5, edits: edits, editParameters: editParameters}, func(c *cluster) {
+		first := c.firms[4]
+		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
+		first.lastNodeBatch, second.lastNodeBatch = handoverBatch, handoverBatch
+		c.startAndWait(c.firms...)
+		key := first.crashWithPendingEntry(setConnected)
+		second.startGateway()
+		c.waitUntil("the member has left", func() bool { return second.getStatus().State == document.GatewayLeft })
+		time.Sleep(4 * period)
+		first.startGateway()
+		time.Sleep(20 * period)
+		var state document.EntryState
+		require.Empty(c, first.callAPI(http.MethodGet, "/v1/entries?key="+key, nil, &state))
+		knownissue.RequireReproduced(t, state.Status == document.EntryUndecided)
+		require.Equal(c, document.ProblemEntryNotFound, second.callAPI(http.MethodGet, "/v1/entries?key="+key, nil, nil))
+	})
 }
 
 func TestGatewayRestartsAfterTakeoverFromCrashedSuccessor(t *testing.T) {
