@@ -18,6 +18,8 @@ They send it their votes. With a remote signer the node applies these rules; the
 The first form of this fix still counted a witness of an earlier, lower ballot, and adopted the higher one when that member accepted it. A model testing it on real processes had the first machine raise its ballot in between.
 The node now keeps one ballot until a member reports a rival's that is as high, and then needs all its witnesses again (`consensus.RecoverNeedsWitnessesOfItsHighestBallot`). The model had assumed one ballot for each log.
 
+That model also read that the node of a remote signer dropped the rivals' rounds with its first prepare vote, and could then seal a batch from them. It now keeps them (`restart.SignerWindowKeepsRivalHorizonOfNode`).
+
 **What remains.** The first machine may hold a prepare certificate that the `q - 1` others lack, and commit. Their replies and votes are the same if it died without that certificate, and then the stall must end, so no rule avoids that skip vote.
 With `2q - n - 1` liars, the two machines can also share any round.
 

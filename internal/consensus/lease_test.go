@@ -98,3 +98,21 @@ func TestIsolatedHolderRenewsGrantAlthoughRoundsAdvance(t *testing.T) {
 		require.Equal(t, expected, m.isGrantOutdated, "linkedCount=%d", linkedCount)
 	}
 }
+
+// The previous holder of the lease has reserved the rounds after its latest vote, which the new one has not reached.
+func TestLaggingHolderReportsRoundsOfPreviousHolder(t *testing.T) {
+	network := testnet.New(4, 1, parameters)
+	for _, voted := range []signer.Position{{Round: 9}, {SetNumber: 1, Round: 9}} {
+		m := startWithLostLog(t, network)
+		m.engine = consensus.New(consensus.Config{Genesis: network.Verifier, Trust: m.trust, Signer: new(signer.Summary), Random: rand.New(rand.NewPCG(1, 0))}, m.now)
+		m.engine.HandleLinkState(m.now, 1, 1)
+		logged := signer.Request{Position: voted, Statement: protocol.Statement{Type: protocol.TypeSkip, Round: voted.Round}}
+		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}, Logged: []signer.Request{logged}})
+		m.engine.HandleMessage(m.now, 1, &wire.Message{Body: &wire.RecoveryRequest{LogNonce: 1 << 40, IsFencing: true, Ballot: 1}})
+		batch := m.engine.AdvanceState(m.now).NonceBatch
+		batch.Outcomes = []restart.Outcome{batch.Presentations[0].ComputeOutcome(signer.RecordEmpty, signer.LogMaximum{})}
+		m.engine.HandleNonceBatch(m.now, batch)
+		m.runFor(0)
+		require.GreaterOrEqual(t, m.reply.Reservation.RivalRound, voted.Round+restart.CountReservedRounds(4), "voted=%s", voted)
+	}
+}

@@ -93,7 +93,9 @@ type Fence struct {
 	horizon    *signer.Position
 	// rivalHorizon extends horizon. It is zero, or the position after the last one that a witness has reserved for another log.
 	rivalHorizon signer.Position
-	reservations reservations
+	// hasOwnRivalHorizon is set by TakeRivalHorizon.
+	hasOwnRivalHorizon bool
+	reservations       reservations
 	// unreserved is usually nil.
 	unreserved *unreservedHandover
 	// confirmingFloor is the latest result of TakeConfirmingFloor, or zero.

@@ -169,3 +169,18 @@ func TestConfirmedLogRaisesBallotOnlyAboveRoundsOfRivals(t *testing.T) {
 		require.Equal(t, expectedBallot, fence.GetBallot())
 	}
 }
+
+// The accepted risk ends with the first prepare vote, while batches from the rival's rounds may still await their seals.
+func TestSignerWindowKeepsRivalHorizonOfNode(t *testing.T) {
+	log := &fakeLog{isAtRisk: true}
+	fence := newGenesisFence(4, log)
+	for member := range protocol.MemberID(2) {
+		fence.AddReply(member+1, buildWitnessReply(1, 7))
+	}
+	fence.TakeHorizon()
+	fence.TakeRivalHorizon()
+	for _, log.isAtRisk = range []bool{true, false} {
+		fence.AdoptWindow(Window{LastReserved: signer.Position{Round: 9}})
+		require.False(t, fence.IsAboveHorizon(signer.Position{Round: 3}), "isAtRisk=%t", log.isAtRisk)
+	}
+}

@@ -196,7 +196,7 @@ func (f *Fence) AdoptWindow(window Window) {
 		return
 	}
 	// A signer with an accepted risk requests no reports, so the node keeps the result of TakeRivalHorizon.
-	if f.reservations.lastRound = window.LastReserved.Round; !f.log.IsRiskAccepted() {
+	if f.reservations.lastRound = window.LastReserved.Round; !f.hasOwnRivalHorizon {
 		f.rivalHorizon = window.RivalHorizon
 	}
 }
@@ -249,6 +249,7 @@ func (f *Fence) TakeRivalHorizon() (ballots []uint64) {
 		rivalRound = max(rivalRound, ComputeLastReservedRound(f.state.Trust, f.setNumber, signer.Position{}))
 	}
 	f.rivalHorizon = signer.Position{SetNumber: f.setNumber, Round: rivalRound + 1}
+	f.hasOwnRivalHorizon = true
 	return ballots
 }
 

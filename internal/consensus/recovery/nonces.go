@@ -85,7 +85,7 @@ func (r *Recovery) exchangeNonces() {
 	m, own := r.member, &r.announcements
 	if !r.reserving.hasEarlierRounds {
 		r.reserving.hasEarlierRounds = true
-		r.registrar.SetEarlierReservations(r.computeLastReservedRound(m.GetPosition()))
+		r.registrar.SetEarlierReservations(r.computeEarlierLastRound())
 	}
 	if deadline, isSet := r.registrar.GetDeadline(); isSet && r.Suspension == "" && m.HasReached(deadline) {
 		batch, refusals := r.registrar.TakeBatch(m.Now.Monotonic)

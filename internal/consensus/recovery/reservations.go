@@ -55,6 +55,15 @@ func (r *Recovery) computeLastReservedRound(voted signer.Position) uint64 {
 	return restart.ComputeLastReservedRound(r.member.Trust, r.member.Verifier.MemberSet.Number, voted)
 }
 
+// computeEarlierLastRound bounds what an earlier process or holder of the lease has reserved. This node may be behind the latest logged vote, even by a member set.
+func (r *Recovery) computeEarlierLastRound() uint64 {
+	position, voted := r.member.GetPosition(), r.reserving.voted
+	if voted.SetNumber > position.SetNumber {
+		return max(position.Round, voted.Round) + restart.CountReservedRounds(protocol.MaxMemberCount)
+	}
+	return max(r.computeLastReservedRound(position), r.computeLastReservedRound(voted))
+}
+
 // reserveRounds returns the reservation in the reply to a request of claim's sender.
 func (r *Recovery) reserveRounds(claim *restart.Claim) protocol.Reservation {
 	m := r.member
