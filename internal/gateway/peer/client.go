@@ -30,11 +30,12 @@ const (
 	maxRequestsPerSecond = 500
 	silenceTimeout       = 4 * time.Second
 	// writeTimeout bounds one write to a connection, and one of answerChunkSize bytes to a stream.
-	writeTimeout    = 10 * time.Second
-	answerChunkSize = 64 << 10
-	maxHeaderSize   = 4 << 10
-	maxGossipBurst  = 32
-	maxRefusalSize  = 400
+	writeTimeout        = 10 * time.Second
+	answerChunkSize     = 64 << 10
+	maxHeaderSize       = 4 << 10
+	maxGossipBurst      = 32
+	maxReportsPerSecond = 4
+	maxRefusalSize      = 400
 )
 
 // ErrUnreachable reports a call for which there is no connection.
@@ -53,10 +54,10 @@ func (pruned *PrunedError) Error() string {
 // link is the state that the network keeps for one other member.
 type link struct {
 	// transport reaches the active gateway, and secondaryTransport the superseded ones.
-	transport, secondaryTransport    *http.Transport
-	outbound                         atomic.Pointer[connection]
-	isConnecting, isReceivingRecords atomic.Bool
-	requestRate, gossipRate          *rate.Limiter
+	transport, secondaryTransport       *http.Transport
+	outbound                            atomic.Pointer[connection]
+	isConnecting, isReceivingRecords    atomic.Bool
+	requestRate, gossipRate, reportRate *rate.Limiter
 	// inbound is in the order of arrival. The network's mutex guards it.
 	inbound []*connection
 }
@@ -66,6 +67,7 @@ func (network *Network) getLink(member protocol.MemberID) *link {
 	defer network.mutex.Unlock()
 	if network.links[member] == nil {
 		added := &link{requestRate: rate.NewLimiter(maxRequestsPerSecond, maxRequestsPerSecond), gossipRate: rate.NewLimiter(1, maxGossipBurst)}
+		added.reportRate = rate.NewLimiter(maxReportsPerSecond, maxReportsPerSecond)
 		added.transport = network.newTransport(&member, func(dialed *connection) {
 			dialed.handleClose = func() { added.outbound.CompareAndSwap(dialed, nil) }
 			if previous := added.outbound.Swap(dialed); previous != nil {

@@ -17,3 +17,8 @@ func (network *Network) SetDialer(dial func(ctx context.Context, network, addres
 func (network *Network) OpenConnection(ctx context.Context, address string) (net.Conn, error) {
 	return network.newTransport(nil, func(*connection) {}).DialContext(ctx, "tcp", address)
 }
+
+// ExhaustGossipRate makes the network ignore the lists of sender for the rest of a test.
+func (network *Network) ExhaustGossipRate(sender protocol.MemberID) {
+	network.getLink(sender).gossipRate.SetBurst(0)
+}

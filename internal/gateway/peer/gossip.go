@@ -135,9 +135,29 @@ func (network *Network) addRecords(encoded []byte) (records recordList, err erro
 	return records, nil
 }
 
+// receiveReport adds the report in a list from AnnounceRecord. That has a rate of its own, because a faulty member's new records can make honest gossip exceed gossipRate.
+func (network *Network) receiveReport(link *link, request *Request) error {
+	const maxAnnouncementSize = 2 + 2*(120+maxAddressSize)
+	if request.BodySize <= 0 || request.BodySize > maxAnnouncementSize {
+		return nil
+	}
+	encoded, err := request.ReadBody(maxAnnouncementSize)
+	if err != nil {
+		return err
+	}
+	var records recordList
+	if err := codec.Decode(encoded, &records); err != nil || len(records) != 2 || records[1].Member != request.Sender || records[1].Role == RoleActive || !link.reportRate.Allow() {
+		return err
+	}
+	return network.directory.addRecord(records[1])
+}
+
 func (network *Network) handleRecords(ctx context.Context, request *Request) ([]byte, error) {
 	link := network.getLink(request.Sender)
 	if request.BodySize <= len(codec.Encode(&recordList{})) || !link.gossipRate.Allow() || link.isReceivingRecords.Swap(true) {
+		if err := network.receiveReport(link, request); err != nil {
+			return nil, err
+		}
 		held, err := network.waitForStoredRecords(ctx, request.Sender)
 		if err != nil {
 			return nil, err

@@ -125,7 +125,7 @@ func (network *Network) CountRequiredAnswers() int {
 }
 
 // AnnounceRecord sends the secondary record announced to all peers, after that of this gateway. It returns once one of them lists it, none answers, or ctx ends.
-// A peer ignores a list while the member's gateways exceed their rate, and a new record has just closed the connections.
+// A peer ignores reports beyond their rate, and a new record has just closed the connections.
 func (network *Network) AnnounceRecord(ctx context.Context, announced Record) {
 	const retryDelay = 100 * time.Millisecond
 	isListed := func(held *verifiedRecord) bool {

@@ -66,6 +66,19 @@ func (sender *testGateway) callGateway(t *testing.T, receiver peer.Record, maxAn
 	return err
 }
 
+func TestReportArrivesAlthoughGossipExceedsItsRate(t *testing.T) {
+	members := getMembers()
+	receiver, sender := startGateway(t, members, 0, 1), startGateway(t, members, 1, 1)
+	require.NoError(t, sender.AddRecord(receiver.record))
+	receiver.ExhaustGossipRate(1)
+	report := peer.Record{Member: 1, Batch: 2, Role: peer.RoleDrained, ProcessID: peer.NewProcessID(2), Address: sender.record.Address}
+	report.Signature = members.Keys[1].SignIdentity(protocol.GatewayRecord.BuildMessage(members.Verifier.NetworkID, report.Batch, report.ComputeDigest()))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	sender.AnnounceRecord(ctx, report)
+	require.True(t, sender.HasReported(sender.record), "the sender learns its report only from the receiver")
+}
+
 func TestOnlyNewestRecordOfMemberAuthorizesItsKey(t *testing.T) {
 	receiver, first := startGateway(t, getMembers(), 0, 1).record, startGateway(t, getMembers(), 1, 1)
 	require.NoError(t, first.callGateway(t, receiver, 1))
