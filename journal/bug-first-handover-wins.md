@@ -31,6 +31,7 @@ A contradicting certificate ends the start, and one that it lacks holds the star
 A further model showed on real processes that one liar could then hold a start for good, with a real certificate, if the honest members had moved: they can offer their addresses only to an open port.
 So after 10 s the node asks every member, and waits on only if over `f` of them, or most of its bootstrap addresses, have shown one (`node.LiarThatWithholdsHandoverDoesNotPreventStart`, `members.OnlyOverAThirdOrMostBootstrapAddressesHoldStart`).
 A flood can therefore still hide a handover from a node that reaches at most `f` honest ports, if the forgers withhold theirs until it links.
+One slow port also paced every source's pages, and its search had no timeout: 44 s for 768 handovers. Each source now has its own pace, and a search ends after 10 s or one timeout (`members.SlowSourceDelaysNoOther`).
 That version also took a certificate that `member.set` refutes for a conflict, or completed it from a stored set (`members.RefusedCertificateNeitherConflictsNorIsAwaited`).
 Tests: `node.FloodedPortRefutesForgedHandover`, `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover`, `transport.OnlyReadOnlyHandoverRequestsHaveNoRateLimit`, `members.ComparisonWithDecliningSourceFindsEachDifference`.
 On four real processes whose ports each got up to 500 queries a second from the node's own address, 6 of 6 starts lacked the handovers before the fix, and none after it.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/channels"
@@ -52,7 +53,7 @@ type handoverSource struct {
 
 // FetchHandovers asks several peer ports for the handovers that this node lacks, and waits for all of them. If two supply valid
 // handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. While one is certified but missing, it asks again:
-// for fetchTimeout after the last progress, and until ctx ends if an honest member holds it. It precedes RunManager and every link.
+// for fetchTimeout, and until ctx ends if an honest member holds it. It precedes RunManager and every link.
 func (service *Service) FetchHandovers(ctx context.Context) error {
 	defer service.lockManager()()
 	sources := sampleSources(service.manager, service.trust)
@@ -70,7 +71,8 @@ func (service *Service) FetchHandovers(ctx context.Context) error {
 			warnings.Do(func() {
 				service.logger.Warn("this node waits for a handover of which peers have supplied only the certificate; if that lasts, list current members in bootstrap_addresses", "addresses", holders)
 			})
-			if staged.GetLatestVerifier() != previous {
+			// A long history takes several passes. A minority must not extend the deadline with single handovers.
+			if staged.GetLatestVerifier() != previous && 2*len(holders) > len(sources) {
 				deadline = time.Now().Add(fetchTimeout)
 			} else if !hasAskedAll && time.Now().After(deadline) {
 				hasAskedAll, sources = true, addSources(sources, service.manager.SampleAddresses(protocol.MaxMemberCount), service.trust)
@@ -160,13 +162,18 @@ func isOtherHandover(held *protocol.Handover, certificate *protocol.LeaderCertif
 
 // findFirstDifference returns the source's first handover certificate that trust lacks, if that is valid, or nil. Its queries have no rate limit.
 func (source *handoverSource) findFirstDifference(ctx context.Context, trust *protocol.TrustStore) (difference *wire.HandoverResponse) {
+	searchContext, cancelSearch := context.WithTimeout(ctx, fetchTimeout)
+	defer cancelSearch()
 	latest := trust.GetLatestVerifier()
 	// The last call that returns true is that of the resulting index.
 	sort.Search(int(latest.MemberSet.Number+1-source.setNumber), func(index int) bool {
-		ctx, cancel := context.WithTimeout(ctx, fetchPageTimeout)
+		ctx, cancel := context.WithTimeout(searchContext, fetchPageTimeout)
 		defer cancel()
 		number, response := source.setNumber+1+uint32(index), new(wire.HandoverResponse)
 		encoded, err := transport.SendQuery(ctx, source.address, latest.NetworkID, codec.Encode(&wire.HandoverRequest{MaxNumber: number}))
+		if ctx.Err() != nil {
+			cancelSearch()
+		}
 		if err != nil || codec.Decode(encoded, response) != nil || response.Number != number {
 			response = nil
 		} else if held := trust.GetHandover(number); held != nil && !isOtherHandover(held, &response.Certificate) {
@@ -197,29 +204,46 @@ func fetchPages(ctx context.Context, trust *protocol.TrustStore, sources []*hand
 	defer cancel()
 	known, completeCount := trust.GetLatestVerifier(), 0
 	for delay := time.Duration(0); len(sources) > 0 && channels.WaitForDelay(ctx, delay); delay = rand.N(maxFetchDelay) {
-		var queries sync.WaitGroup
+		queries, queryContext := errgroup.WithContext(ctx)
+		var addMutex sync.Mutex
 		for _, source := range sources {
-			queries.Go(func() { source.queryPage(ctx, trust.GetLatestVerifier().NetworkID) })
+			queries.Go(func() error { return source.addPages(queryContext, trust, &addMutex) })
 		}
-		queries.Wait()
-		var remaining, declining []*handoverSource
+		if err := queries.Wait(); err != nil {
+			return err
+		}
+		var declining []*handoverSource
 		for _, source := range sources {
-			switch hasMore, err := source.addPage(trust); {
-			case errors.Is(err, protocol.ErrConflictingHandover):
-				return fmt.Errorf("the peer at %s contradicts another: %w", source.address, err)
-			case hasMore:
-				remaining, source.isIncomplete = append(remaining, source), true
-			case source.hasDeclined:
-				declining, source.isIncomplete = append(declining, source), true
-			case source.page != nil:
-				completeCount, source.isIncomplete = completeCount+1, false
+			if source.hasDeclined {
+				declining = append(declining, source)
+			} else if source.page != nil && !source.isIncomplete {
+				completeCount++
 			}
 		}
-		if sources = remaining; trust.GetLatestVerifier() != known && len(declining) >= completeCount {
-			sources = append(sources, declining...)
+		if sources = nil; trust.GetLatestVerifier() != known && len(declining) >= completeCount {
+			sources = declining
 		}
 	}
 	return nil
+}
+
+// addPages reads the source's pages at its own pace, so that a slow source delays no other. It fails only on a conflict.
+func (source *handoverSource) addPages(ctx context.Context, trust *protocol.TrustStore, addMutex *sync.Mutex) error {
+	for hasNextPage := false; ; {
+		source.queryPage(ctx, trust.GetLatestVerifier().NetworkID)
+		addMutex.Lock()
+		hasMore, err := source.addPage(trust)
+		addMutex.Unlock()
+		if errors.Is(err, protocol.ErrConflictingHandover) {
+			return fmt.Errorf("the peer at %s contradicts another: %w", source.address, err)
+		}
+		if source.page != nil || source.hasDeclined {
+			source.isIncomplete = hasMore || source.hasDeclined
+		}
+		if hasNextPage = hasMore || hasNextPage && source.hasDeclined; !hasNextPage || !channels.WaitForDelay(ctx, rand.N(maxFetchDelay)) {
+			return nil
+		}
+	}
 }
 
 func (source *handoverSource) queryPage(ctx context.Context, networkID protocol.Hash) {

@@ -32,8 +32,7 @@ func buildHandovers(count, variedNumber int) *testnet.Network {
 	return network
 }
 
-// serveCertificates returns a source that declines every query for a page.
-func serveCertificates(t *testing.T, trust *protocol.TrustStore) []*handoverSource {
+func serveSource(t *testing.T, trust *protocol.TrustStore, answerQuery func(request codec.Value) []byte) *handoverSource {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var server sync.WaitGroup
@@ -41,13 +40,39 @@ func serveCertificates(t *testing.T, trust *protocol.TrustStore) []*handoverSour
 	server.Go(func() {
 		transport.ServeQueries(t.Context(), listener, 8, trust.GetLatestVerifier().NetworkID, func(_ string, encoded []byte) []byte {
 			decoded, _ := wire.DecodeQuery(encoded)
-			if request, isHandoverRequest := decoded.(*wire.HandoverRequest); isHandoverRequest {
-				return codec.Encode(membership.BuildHandoverResponse(trust, request.MaxNumber))
-			}
-			return nil
+			return answerQuery(decoded)
 		})
 	})
-	return []*handoverSource{{address: listener.Addr().String()}}
+	return &handoverSource{address: listener.Addr().String()}
+}
+
+// serveCertificates returns a source that declines every query for a page.
+func serveCertificates(t *testing.T, trust *protocol.TrustStore) []*handoverSource {
+	return []*handoverSource{serveSource(t, trust, func(decoded codec.Value) []byte {
+		if request, isHandoverRequest := decoded.(*wire.HandoverRequest); isHandoverRequest {
+			return codec.Encode(membership.BuildHandoverResponse(trust, request.MaxNumber))
+		}
+		return nil
+	})}
+}
+
+// The slow source answers only once the other has been asked for its last page. If the other waited for it, its query would time out.
+func TestSlowSourceDelaysNoOther(t *testing.T) {
+	const count = 3
+	trust, isLastPageAsked := buildHandovers(count, 0).Trust, make(chan struct{})
+	quick := serveSource(t, trust, func(decoded codec.Value) []byte {
+		number := decoded.(*wire.DirectoryRequest).SetNumber + 1
+		if number == count {
+			close(isLastPageAsked)
+		}
+		return codec.Encode(&wire.Directory{Handovers: []protocol.Handover{*trust.GetHandover(number)}, HasMore: number < count})
+	})
+	slow := serveSource(t, trust, func(codec.Value) []byte {
+		<-isLastPageAsked
+		return codec.Encode(new(wire.Directory))
+	})
+	require.NoError(t, fetchPages(t.Context(), buildHandovers(0, 0).Trust, []*handoverSource{quick, slow}))
+	require.NotNil(t, slow.page)
 }
 
 func TestComparisonWithDecliningSourceFindsEachDifference(t *testing.T) {
