@@ -30,7 +30,7 @@ A port now answers a query for one handover's certificate without a rate limit: 
 A contradicting certificate ends the start, and one that it lacks holds the start until a page gets through. That also covers the pages after the first 10 s.
 A further model showed on real processes that one liar could then hold a start for good, with a real certificate, if the honest members had moved: they can offer their addresses only to an open port.
 So after 10 s the node asks every member, and waits on only if over `f` of them, or most of its bootstrap addresses, have shown one (`node.LiarThatWithholdsHandoverDoesNotPreventStart`, `members.OnlyOverAThirdOrMostBootstrapAddressesHoldStart`).
-A flood can therefore still hide a handover from a node that reaches at most `f` honest ports, if the forgers withhold theirs until it links.
+A flood can therefore still hide a handover from a node that reaches at most `f` honest ports, if the forgers withhold theirs until it links (`node.KnownIssueFloodHidesHandoverOfFewPorts`). Starting with the shown certificate pinned, like that of `member.set`, has not been tried.
 One slow port also paced every source's pages, and its search had no timeout: 44 s for 768 handovers. Each source now has its own pace, and a search ends after 10 s or one timeout (`members.SlowSourceDelaysNoOther`).
 That version also took a certificate that `member.set` refutes for a conflict, or completed it from a stored set (`members.RefusedCertificateNeitherConflictsNorIsAwaited`).
 Tests: `node.FloodedPortRefutesForgedHandover`, `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover`, `transport.OnlyReadOnlyHandoverRequestsHaveNoRateLimit`, `members.ComparisonWithDecliningSourceFindsEachDifference`.
@@ -39,6 +39,7 @@ The cost: those starts took 6 to 37 s, and a node that has missed a handover has
 
 **A start, takeover or handover forgot the dispute,** so the node served the forgery until its links had compared again, and for good if it had none.
 The dispute is now stored in `handovers.disputed`, and ends only when over `f` members of the latest set agree, or a standby's undisputed holder does. An agreeing digest therefore gets a reply too.
+A model then found that such a node still served the forgery at `/v1/handovers`, which it now refuses. A failed write of the file is logged, and not repeated.
 Tests: `members.OnlyConfirmationResolvesDispute`, `node.NodeWithForgedHandoverToAuthenticSetServesNoCertificate`, `node.PeersResolveStoredDispute`.
 
 **Rejected (reasoned, not built).**

@@ -96,6 +96,9 @@ func (server *Server) handleHandovers(response http.ResponseWriter, request *htt
 	if err == nil && query.Has("after") {
 		after, err = parseNumber("after", query.Get("after"), 0)
 	}
+	if status := server.config.GetStatus(); err == nil && status.IsHistoryDisputed {
+		err = checkFork(status)
+	}
 	if err == nil {
 		server.writeJSON(response, encodeLine(document.NewHandovers(server.config.Trust, uint32(min(after, math.MaxUint32)))))
 	}

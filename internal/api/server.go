@@ -55,6 +55,8 @@ type NodeStatus struct {
 	HasUnstoredProof bool
 	// IsForked stops all serving of certificates.
 	IsForked bool
+	// IsHistoryDisputed implies IsForked, and also stops the serving of handovers, because one of them may be forged.
+	IsHistoryDisputed bool
 	// LeaderlessReason is a snake_case code if the node reports Round as leaderless, and otherwise empty.
 	LeaderlessReason string
 }

@@ -234,6 +234,7 @@ func TestNodeWithForgedHandoverToAuthenticSetServesNoCertificate(t *testing.T) {
 	cluster.WaitForStatus(3, hasReason("history_disputed"))
 	_, err = misled.Client.GetBatch(t.Context(), forged.Certificate.Header.Batch)
 	require.ErrorContains(t, err, "serves no certificates")
+	require.ErrorContains(t, misled.Client.FetchHandovers(t.Context()), "serves no certificates")
 	cluster.WaitForProgress(0, 3)
 
 	for index := range cluster.Members {
@@ -265,4 +266,22 @@ func TestKnownIssueIsolatedNodeTrustsForgedHandover(t *testing.T) {
 	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
 	require.NoError(t, cluster.Members[0].Client.FetchHandovers(t.Context()))
 	knownissue.RequireReproduced(t, cluster.Trust.GetHandover(1) != nil)
+}
+
+// Expected failure: the only honest port looks like a liar that withholds its page, so the node opens its links without the handover.
+func TestKnownIssueFloodHidesHandoverOfFewPorts(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	serveHandovers(t, cluster, 1, 0)
+	serveHandovers(t, cluster, 2, 0)
+	serveFloodedPort(t, cluster, 3, buildRotationHandover(t, cluster, 0, 1, 2, 3), new(atomic.Bool))
+	configurations := make(chan transport.Config, 1)
+	cluster.Members[0].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
+		configurations <- configuration
+		return transport.NewMesh(configuration)
+	}
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
+	retiredKey := cluster.Trust.GetVerifier(0).MemberSet.Members[1].IdentityKey
+	knownissue.RequireReproduced(t, (<-configurations).AdmitFrame(1, retiredKey, codec.Encode(&wire.Message{Body: new(wire.RecoveryReply)})))
 }

@@ -119,7 +119,7 @@ func (c *conditions) computeStatus() api.NodeStatus {
 		PeerCount: c.PeerCount, ClockOffsetMillis: c.ClockOffset.Milliseconds(), IsIsolated: c.IsIsolated,
 		IsStale: c.freshness.IsStale, IsCatchingUp: c.MayLackBatch() || c.isPaused, MayLackDeliveredBatch: !c.hasCaughtUp,
 		HasUnstoredProof: c.hasUnstoredProof,
-		IsForked:         reason == consensus.ReasonFork || c.isHistoryDisputed,
+		IsForked:         reason == consensus.ReasonFork || c.isHistoryDisputed, IsHistoryDisputed: c.isHistoryDisputed,
 	}
 	isOutsideRounds := state == consensus.StateHalted || reason == consensus.ReasonNotMember || reason == consensus.ReasonStandby
 	hasUnservedBatch := c.Batch > c.freshness.Batch
