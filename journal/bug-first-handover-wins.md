@@ -32,7 +32,8 @@ A further model showed on real processes that one liar could then hold a start f
 So after 10 s the node asks every member, and waits on only if over `f` of them, or most of its bootstrap addresses, have shown one (`node.LiarThatWithholdsHandoverDoesNotPreventStart`, `members.OnlyOverAThirdOrMostBootstrapAddressesHoldStart`).
 A flood can therefore still hide a handover from a node that reaches at most `f` honest ports, if the forgers withhold theirs until it links (`node.KnownIssueFloodHidesHandoverOfFewPorts`). Starting with the shown certificate pinned, like that of `member.set`, has not been tried.
 One slow port also paced every source's pages, and its search had no timeout: 44 s for 768 handovers. Each source now has its own pace, and a search ends after 10 s or one timeout (`members.SlowSourceDelaysNoOther`).
-That version also took a certificate that `member.set` refutes for a conflict, or completed it from a stored set (`members.RefusedCertificateNeitherConflictsNorIsAwaited`).
+A deadline that any new handover extended let one liar hold a start for 10 s each, and one that only a majority extended ended a long fetch from one honest port in a retired set. A full page now extends it too, so a liar gains 10 s for 64 real handovers (`members.MinorityExtendsFetchOnlyWithFullPage`).
+The first version also took a certificate that `member.set` refutes for a conflict, or completed it from a stored set (`members.RefusedCertificateNeitherConflictsNorIsAwaited`).
 Tests: `node.FloodedPortRefutesForgedHandover`, `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover`, `transport.OnlyReadOnlyHandoverRequestsHaveNoRateLimit`, `members.ComparisonWithDecliningSourceFindsEachDifference`.
 On four real processes whose ports each got up to 500 queries a second from the node's own address, 6 of 6 starts lacked the handovers before the fix, and none after it.
 The cost: those starts took 6 to 37 s, and a node that has missed a handover has no API until it holds all of them.

@@ -60,19 +60,19 @@ func (service *Service) FetchHandovers(ctx context.Context) error {
 	err := service.trust.AddAtomically(func(staged *protocol.TrustStore) error {
 		warnings, hasAskedAll := rate.Sometimes{Interval: fetchTimeout}, false
 		for deadline := time.Now().Add(fetchTimeout); ; channels.WaitForDelay(ctx, rand.N(maxRefetchDelay)) {
-			previous := staged.GetLatestVerifier()
+			previousCount := len(staged.ListHandovers())
 			if err := cmp.Or(fetchAndCompare(ctx, staged, sources), ctx.Err()); err != nil {
 				return err
 			}
 			holders := listMissingHandoverHolders(staged, sources)
-			if len(holders) == 0 || hasAskedAll && !service.includesHonestHolder(holders) {
+			isProgressing := isFetchProgressing(len(staged.ListHandovers())-previousCount, len(holders), len(sources))
+			if len(holders) == 0 || hasAskedAll && !isProgressing && !service.includesHonestHolder(holders) {
 				return nil
 			}
 			warnings.Do(func() {
 				service.logger.Warn("this node waits for a handover of which peers have supplied only the certificate; if that lasts, list current members in bootstrap_addresses", "addresses", holders)
 			})
-			// A long history takes several passes. A minority must not extend the deadline with single handovers.
-			if staged.GetLatestVerifier() != previous && 2*len(holders) > len(sources) {
+			if isProgressing {
 				deadline = time.Now().Add(fetchTimeout)
 			} else if !hasAskedAll && time.Now().After(deadline) {
 				hasAskedAll, sources = true, addSources(sources, service.manager.SampleAddresses(protocol.MaxMemberCount), service.trust)
@@ -91,6 +91,11 @@ func (service *Service) FetchHandovers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isFetchProgressing reports whether a pass that has added addedCount handovers extends the deadline, as in a long history. A minority needs a full page for that.
+func isFetchProgressing(addedCount, holderCount, sourceCount int) bool {
+	return addedCount >= wire.MaxDirectoryHandoverCount || addedCount > 0 && 2*holderCount > sourceCount
 }
 
 // listMissingHandoverHolders returns the addresses that have supplied the certificate of a handover which trust lacks.

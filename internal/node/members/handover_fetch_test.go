@@ -116,3 +116,10 @@ func TestOnlyOverAThirdOrMostBootstrapAddressesHoldStart(t *testing.T) {
 	require.True(t, service.includesHonestHolder([]string{"1", "2", "3"}))
 	require.True(t, service.includesHonestHolder([]string{"a", "b"}))
 }
+
+func TestMinorityExtendsFetchOnlyWithFullPage(t *testing.T) {
+	require.True(t, isFetchProgressing(wire.MaxDirectoryHandoverCount, 1, 16))
+	require.False(t, isFetchProgressing(wire.MaxDirectoryHandoverCount-1, 8, 16))
+	require.True(t, isFetchProgressing(1, 9, 16))
+	require.False(t, isFetchProgressing(0, 16, 16))
+}
