@@ -113,3 +113,22 @@ Each part of these fixes was taken out in turn.
 | Its test failed | the [seven small faults](bug-small-faults-of-nodes-and-tools.md), the size of a page of handovers, the three checks of a channel's or a token's certificate, the observer's wait for every source, the streams' memory limit, and the rule for a shared FAT mount |
 | No test failed; one does now | the size of a list of proofs, `support-bundle` with a signer's file, the warning of `check` for a possible authority, and the stream route's use of the memory limit |
 | No test fails | three calls of tested functions: the FAT rule on a real mount, the key file's read error on its way to the log, and the retry on a full disk while a node waits for handovers |
+
+With each retry of `nodetest` logged, one run of the packages with real nodes, on 4 cores of a busy host, needed none. The retries stay, because a stalled host would otherwise fail those tests.
+
+## Changes after e28eb862
+
+The same model read each change to an existing test, CI step, scenario or promise. No oracle or checker changed, and no limit of a passing test was raised.
+
+| Change | Verdict |
+| --- | --- |
+| `RestartedGatewayTakesOverFromStoppedSuccessorThatSealsNeed`, `RefuseDataDirectoryOfAnotherGateway` | A new gateway with too few peers was ready, and must now refuse entries. That is a cost of its fix, and the changelog has it. |
+| `SumsOverADayOldMakeRoomForAnyYoungerHalf` | `OtherSendersDisplaceNoOldSumWithinHalfOfAQuota` requires the opposite, as the promise did at a5c6ce3f. Its 19,400 entries need the doubled default of `evidence_max_bytes`. |
+| Seven expected failures are gone | Each is inverted. Five leave a narrower one: `LiarAndPartitionHideEarlierGateway`, `ReplayedRecordHoldsEntriesAfterManyMoves`, `EarlierGatewayOfRemovedFirmStaysUndecidedAfterRotation`, `ManyLiarsFloodRelays` and `StoppedClocksHideEqualLag`. |
+| `EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover` | This new test was narrowed from one honest port to two. `FloodHidesHandoverOfFewPorts` keeps the first form. |
+| `SlowClockWithinWideBoundDelaysFirstBatch` | Its old case is fixed and asserted. It now shows a smaller excess with another lag. |
+| `RequestOverloadCostsSlots`, `ReturnOfManyMembersCostsSlots` | The first also counts late refusals, as its row does, so it can pass without a lost slot. The second runs on virtual hosts. |
+| The archive's model of a power loss | It kept the content of a removed file, which made the model panic. No assertion changed. |
+| The observer's scripted sources | They answer time requests, and keep their assertions. |
+
+The new and changed tests passed 3 to 15 times each on 2 cores beside two busy loops; the deterministic ones of the simulator and the restart model ran once.
