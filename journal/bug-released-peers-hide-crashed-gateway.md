@@ -7,4 +7,5 @@ Found by a model testing gateways with real processes.
 - **Fix:** an empty answer counts only at the first start of a directory of a5c6ce3f, with `sole_gateway` or the flag, or if a peer has just accepted the record under which the directory last took entries. Those peers refuse that record if it is superseded. Upgrades and restarts thus go on one at a time.
 - **A failed attempt:** it first counted for every used directory. A model testing that fix started one without peers, or without its `identity`, so that they saw only its new record.
 - **Test:** `gateway.OnlyUsedDirectoryTrustsPeersOfEarlierRelease` and `gateway.PeersOfEarlierReleaseCountOnlyIfTheySawFormerRecord`, which failed without the fix.
+- **What remains:** a model testing that showed a needless refusal after a start that has ended before enough peers answered. The directory does not store whether peers had accepted the former record before that start; storing it was not attempted. Test: `KnownIssueInterruptedStartAmongEarlierPeersRefusesEntries`.
 - **Cost:** an empty or superseded directory, or one that starts without peers after a clean stop, needs `--abandon-earlier-gateways` until enough peers are upgraded.

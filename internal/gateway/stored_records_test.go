@@ -244,6 +244,27 @@ func TestPeersOfEarlierReleaseCountOnlyIfTheySawFormerRecord(t *testing.T) {
 	}
 }
 
+func TestKnownIssueInterruptedStartAmongEarlierPeersRefusesEntries(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		f, isEarlierRelease := c.firms[3], c.mockEarlierRelease()
+		setConnected := f.interceptDials()
+		c.startAndWait(c.firms...)
+		f.stopGateway()
+		isEarlierRelease.Store(true)
+		setConnected(false)
+		f.startGateway()
+		time.Sleep(8 * period)
+		f.stopGateway()
+		setConnected(true)
+		f.startGateway()
+		time.Sleep(20 * period)
+		knownissue.RequireReproduced(t, strings.Contains(f.getStatus().Reason, "have answered since the start"))
+		f.stopGateway()
+		f.config.AbandonsEarlierGateways = true
+		c.startAndWait(f)
+	})
+}
+
 func TestCleanMovesNeedNoOptionAfterOutageOfPeer(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		latest := c.firms[3]
