@@ -8,4 +8,5 @@ Found by a model testing gateways with real processes.
 - **A failed attempt:** it first counted for every used directory. A model testing that fix started one without peers, or without its `identity`, so that they saw only its new record.
 - **Test:** `gateway.OnlyUsedDirectoryTrustsPeersOfEarlierRelease` and `gateway.PeersOfEarlierReleaseCountOnlyIfTheySawFormerRecord`, which failed without the fix.
 - **What remains:** a model testing that showed a needless refusal after a start that has ended before enough peers answered. The directory does not store whether peers had accepted the former record before that start; storing it was not attempted. Test: `KnownIssueInterruptedStartAmongEarlierPeersRefusesEntries`.
+  The exception for a directory of a5c6ce3f also lets a superseded one overtake, if its first upgraded start reaches no peer in time. It has the inputs of the active directory's first start. Refusing both would end the upgrade one at a time for a gateway without `bootstrap_addresses`. Test: `KnownIssueReleasedSpareAmongEarlierPeersOvertakes`.
 - **Cost:** an empty or superseded directory, or one that starts without peers after a clean stop, needs `--abandon-earlier-gateways` until enough peers are upgraded.

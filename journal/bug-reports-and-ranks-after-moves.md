@@ -11,4 +11,9 @@ A model testing the stored records then showed the first fault with a stopped sp
 - **A peer that had missed a report kept its predecessor for good,** and listed it after the others had evicted that report. Reports of former addresses now spread also once they have expired. Test: `gateway.CleanMovesNeedNoOptionAfterOutageOfPeer`.
 - **The last predecessor outlived its report,** and so counted as unreported again. Both now leave together. Test: `gateway.EvictedReportRevivesNoPredecessor`.
 
+A model testing those repairs found two more:
+
+- **An abandonment named an outdated process** of the address, and so did not cover the crashed one. It now names the latest. Test: `gateway.AbandonmentCoversLatestProcessOfAddress`.
+- **The outdated record of a gateway that was active again kept its slot,** so a fourth gateway could not report. Such a record is now evicted like one without entries. Test: `gateway.DrainingRecordsDoNotDisplaceReport`.
+
 Each test failed without its fix.

@@ -218,7 +218,10 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 		return held.GetStartBatch() <= order.settledBatch && held.Address != own.Address
 	}
 	for _, held := range slices.Concat(order.predecessors, slices.DeleteFunc(records.Expired, func(held peer.Record) bool { return !held.MayHaveEntries() })) {
-		if isAbandoned(held) && !slices.Contains(order.abandoned, held) {
+		coversHeld := func(other peer.Record) bool {
+			return other.Address == held.Address && other.GetStartBatch() >= held.GetStartBatch()
+		}
+		if isAbandoned(held) && !slices.ContainsFunc(order.abandoned, coversHeld) {
 			gateway.Logger.Warn("abandoning a silent earlier gateway; post again, in order, what the stream has not shown", "earlier_peer_address", held.Address)
 			order.abandoned = replaceRecord(order.abandoned, held)
 		}

@@ -586,6 +586,7 @@ func TestDrainingRecordsDoNotDisplaceReport(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		f, keys := c.firms[3], c.chain.sets[0]
 		services := f.exposeServices()
+		time.Sleep(4 * period)
 		c.startAndWait(c.firms...)
 		addRecord := func(batch uint64, role peer.Role, tlsKey protocol.PublicKey, address string) peer.Record {
 			record := peer.Record{Member: f.member, Batch: batch, Role: role, ProcessID: peer.NewProcessID(1), TLSKey: tlsKey, Address: address}
@@ -594,11 +595,37 @@ func TestDrainingRecordsDoNotDisplaceReport(t *testing.T) {
 			return record
 		}
 		earlier := addRecord(1, peer.RoleActive, protocol.PublicKey{1}, "former:1")
-		for index := range 3 {
-			addRecord(2, peer.RoleDraining, protocol.PublicKey{1}, fmt.Sprintf("draining%d:1", index))
+		for _, address := range []string{"draining0:1", "draining1:1", f.config.PeerAddress} {
+			addRecord(2, peer.RoleDraining, protocol.PublicKey{1}, address)
 		}
 		addRecord(3, peer.RoleDrained, protocol.PublicKey{}, earlier.Address)
 		require.True(c, services.Load().Peers.HasReported(earlier))
+
+		// The record at the active gateway's address is outdated, and so makes room for one with a TLS key.
+		earlier = addRecord(1, peer.RoleActive, protocol.PublicKey{1}, "former2:1")
+		addRecord(3, peer.RoleDrained, protocol.PublicKey{1}, earlier.Address)
+		require.True(c, services.Load().Peers.HasReported(earlier))
+	})
+}
+
+func TestAbandonmentCoversLatestProcessOfAddress(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first, keys := c.firms[3], c.chain.sets[0]
+		second, services := first.addGateway(c.TempDir()), c.firms[0].exposeServices()
+		time.Sleep(4 * period)
+		c.startAndWait(c.firms...)
+		outdated := peer.Record{Member: first.member, Batch: 1, Role: peer.RoleDraining, ProcessID: peer.NewProcessID(1), TLSKey: protocol.PublicKey{1}, Address: first.config.PeerAddress}
+		outdated.Signature = keys.Keys[3].SignIdentity(protocol.GatewayRecord.BuildMessage(keys.Verifier.NetworkID, 1, outdated.ComputeDigest()))
+		require.NoError(c, services.Load().Peers.AddRecord(outdated))
+		time.Sleep(peer.SecondaryBatchCount * period)
+		first.refuseSignatures(1)
+		first.stopGateway()
+		second.config.AbandonsEarlierGateways = true
+		c.startAndWait(second)
+		time.Sleep(4 * period)
+		second.stopGateway()
+		second.config.AbandonsEarlierGateways = false
+		c.startAndWait(second.addGateway(c.TempDir()))
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/diskfault"
+	"laketon.example/laketon/internal/storage/segmentlog"
 )
 
 // requireWaitsForPeers requires that f refuses entries because too few peers have answered, and says so.
@@ -262,6 +263,33 @@ func TestKnownIssueInterruptedStartAmongEarlierPeersRefusesEntries(t *testing.T)
 		f.stopGateway()
 		f.config.AbandonsEarlierGateways = true
 		c.startAndWait(f)
+	})
+}
+
+func TestKnownIssueReleasedSpareAmongEarlierPeersOvertakes(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		spare, isEarlierRelease := c.firms[3], c.mockEarlierRelease()
+		active := spare.addGateway(c.TempDir())
+		setSpareConnected, setActiveConnected := spare.interceptDials(), active.interceptDials()
+		c.startAndWait(c.firms...)
+		spare.stopGateway()
+		// A directory of commit a5c6ce3f has an identity without a checksum, and no record of another gateway.
+		path := filepath.Join(spare.config.DataDirectory, "identity")
+		stored, err := segmentlog.ReadRecordFile(path)
+		require.NoError(c, err)
+		require.NoError(c, os.WriteFile(path, stored.Payload, 0o600))
+		spare.removeDirectory("earlier_gateways")
+		c.startAndWait(active)
+		active.crashWithPendingEntry(setActiveConnected)
+		isEarlierRelease.Store(true)
+		setSpareConnected(false)
+		spare.startGateway()
+		time.Sleep(8 * period)
+		setSpareConnected(true)
+		time.Sleep(20 * period)
+		_, _ = spare.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
+		time.Sleep(8 * period)
+		knownissue.RequireReproduced(t, slices.Equal([]string{"later"}, c.firms[0].listFinalKeys(spare.member)))
 	})
 }
 

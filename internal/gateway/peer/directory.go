@@ -155,7 +155,10 @@ func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecord
 		secondaries := insertRecord(held.secondaries, added)
 		sameKind := slices.DeleteFunc(slices.Clone(secondaries), func(secondary *verifiedRecord) bool { return secondary.HasTLSKey() != added.HasTLSKey() })
 		if held.secondaries = secondaries; len(sameKind) > maxSecondaryCount {
-			evicted := sameKind[max(0, slices.IndexFunc(sameKind, func(secondary *verifiedRecord) bool { return !secondary.MayHaveEntries() }))]
+			evicted := sameKind[max(0, slices.IndexFunc(sameKind, func(secondary *verifiedRecord) bool {
+				isOutdated := held.active != nil && held.active.Address == secondary.Address && held.active.supersedesRecord(secondary) && held.active.GetStartBatch() > secondary.GetStartBatch()
+				return isOutdated || !secondary.MayHaveEntries()
+			}))]
 			held.predecessors = slices.DeleteFunc(slices.Clone(held.predecessors), func(predecessor *verifiedRecord) bool {
 				return predecessor.Address == evicted.Address && held.hasReported(predecessor)
 			})
