@@ -16,3 +16,6 @@ A further model restarted the standby four times, and it served the forgery agai
 **Cost.** A standby with the authentic history serves nothing while its holder has a forged one, because it cannot tell which of the two is right.
 
 **What remains.** A standby serves until it has first learned of a dispute: `node.KnownIssueIsolatedNodeTrustsForgedHandover`.
+
+**A stale page ended a stored dispute.** A model killed a disputed node before it had published that. Its next process took its own earlier page for a holder's confirmation, and served the forgery.
+A page now ends only a dispute that a page has begun in the same process (`members.PageOfEndedSessionResolvesNoStoredDispute`). The cost: a standby that restarts during a dispute serves no certificates until it has had links.

@@ -29,7 +29,9 @@ type digestComparison struct {
 	isDisputedByHolder bool
 	// isUnresolved is set from a dispute until an honest node has confirmed the handovers, so a start, takeover or handover does not end it.
 	isUnresolved bool
-	sends        []consensus.Send
+	// mayHolderResolve is set if a holder's page has begun the dispute in this process. An undisputed page may otherwise be older than the dispute.
+	mayHolderResolve bool
+	sends            []consensus.Send
 }
 
 // computeDigest requires that the trust store has the member set setNumber.
@@ -79,6 +81,7 @@ func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.Hand
 	}
 	added[from] = struct{}{}
 	delete(removed, from)
+	c.mayHolderResolve = false
 	c.isUnresolved = c.isDisputed() || c.isUnresolved && len(c.supporters) <= protocol.ComputeFaultLimit(latest.GetMemberCount())
 }
 
@@ -93,7 +96,8 @@ func (c *digestComparison) isDisputed() bool {
 func (c *digestComparison) setHolderDigest(digest *wire.HandoverDigest, isHolderDisputed bool) {
 	c.isDisputedByHolder = digest != nil &&
 		(isHolderDisputed || digest.SetNumber <= c.trust.GetLatestVerifier().MemberSet.Number && digest.Digest != c.computeDigest(digest.SetNumber))
-	isConfirmed := digest != nil && digest.SetNumber == c.trust.GetLatestVerifier().MemberSet.Number
+	c.mayHolderResolve = c.mayHolderResolve && c.isUnresolved || c.isDisputedByHolder && !c.isUnresolved
+	isConfirmed := c.mayHolderResolve && digest != nil && digest.SetNumber == c.trust.GetLatestVerifier().MemberSet.Number
 	c.isUnresolved = c.isDisputedByHolder || c.isDisputed() || c.isUnresolved && !isConfirmed
 }
 

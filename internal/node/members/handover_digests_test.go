@@ -100,3 +100,12 @@ func TestOnlyConfirmationResolvesDispute(t *testing.T) {
 	standby.setHolderDigest(digest, false)
 	require.False(t, standby.isUnresolved)
 }
+
+func TestPageOfEndedSessionResolvesNoStoredDispute(t *testing.T) {
+	restarted := buildComparison(0)
+	restarted.isUnresolved = true
+	for _, isHolderDisputed := range []bool{false, true, false} {
+		restarted.setHolderDigest(&wire.HandoverDigest{SetNumber: 2, Digest: restarted.computeDigest(2)}, isHolderDisputed)
+		require.True(t, restarted.isUnresolved)
+	}
+}
