@@ -60,6 +60,42 @@ func TestBatchesContinueIfQuorumNeedsDistantMember(t *testing.T) {
 	requireNewBatches(t, s, 3, 15*time.Minute)
 }
 
+// The other members of its group are down, so the collector's votes leave it only in sums.
+func TestOracleTimesCommitVotesOfOnlyCollector(t *testing.T) {
+	t.Parallel()
+	const batchCount = 8
+	scenario := NewHealthyScenario(1, 18)
+	scenario.Network.RoundTrips = [regionCount]time.Duration{40 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond}
+	s := startCluster(t, scenario)
+	group := s.listMembers(func(m *member) bool { return m.id%regionCount == (s.getHead().Coordinator+1)%regionCount })
+	for _, m := range group[1:] {
+		m.killProcesses(false)
+	}
+	s.runFor(3 * time.Second)
+	collector := group[0].processes[0]
+	collector.observed.quorum.latencies = nil
+	s.network.onSend = func(sender *process, message *wire.Message, _, _ int) {
+		if _, isVote := message.Body.(*wire.Vote); isVote && sender == collector {
+			t.Errorf("member=%d sent a vote outside a sum", collector.id)
+		}
+	}
+	expectedBatch := collector.status.Batch + batchCount
+	require.True(t, s.runUntil(2*batchCount*s.getPeriod(), func() bool { return collector.status.Batch >= expectedBatch }))
+	requireNoViolation(t, s)
+	require.Len(t, collector.observed.quorum.latencies, batchCount)
+	for _, latency := range collector.observed.quorum.latencies {
+		// That is one trip from the other groups, without the vote's hold.
+		require.InDelta(t, 35*time.Millisecond, latency, float64(20*time.Millisecond))
+	}
+}
+
+// Member 28 is the only member of its group, and its commit latencies justify its allowance of 199 ms.
+func TestSeedWithOnlyCollectorPasses(t *testing.T) {
+	t.Parallel()
+	_, err := New(selection{hasMemberChanges: true}.generateScenario(502091)).Run()
+	require.NoError(t, err)
+}
+
 func requireNewBatches(t *testing.T, s *Simulation, batchCount uint64, timeout time.Duration) {
 	t.Helper()
 	startTime, expectedCount := s.now, s.oracle.getCommittedCount()+batchCount

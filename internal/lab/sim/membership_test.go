@@ -28,14 +28,6 @@ func TestKnownIssueLostNamedSetStopsBatches(t *testing.T) {
 	}
 }
 
-func TestKnownIssueVoterExceedsModeledAllowance(t *testing.T) {
-	t.Parallel()
-	s := New(selection{hasMemberChanges: true}.generateScenario(502091))
-	_, err := s.Run()
-	knownissue.RequireReproduced(t, err != nil)
-	require.ErrorContains(t, err, "member=28 prepared time=24.067s with anchorTime=23.5s")
-}
-
 func startChangingCluster(t *testing.T, seed uint64, liarCount int, behaviours ...string) *Simulation {
 	scenario := NewHealthyScenario(seed, 10)
 	scenario.HasMemberChanges, scenario.ApplicantCount, scenario.Parameters.EpochLength = true, 1, 16

@@ -191,6 +191,9 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	if p.observed.signing.endInterval(statement, o.simulation.now, 1); statement.Type == protocol.TypeSeal {
 		o.seals[statement] = true
 	}
+	if statement.Type == protocol.TypeCommit && p.isHonest() {
+		p.observed.heldCommits = append(p.observed.heldCommits, statement)
+	}
 	// Up to its horizon, a member with an old log repeats logged votes, skips and abstains. checkConsistency covers those.
 	// A kill between the write and the return leaves a vote that is logged, but not in past.statements.
 	isLogged := slices.Contains(past.statements[round], statement) || slices.Contains(p.observed.restored, statement)
@@ -376,6 +379,7 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	if now := p.readClocks().Monotonic; actions.Deadline <= now {
 		o.reportViolation(PropertyProgress, "member=%d has deadline=%s, expected later than %s", p.id, actions.Deadline, now)
 	}
+	o.timeHeldCommits(p)
 	p.observed.timeVotes(actions, o.simulation.now)
 	p.observed.timer.recordStep(p.readClocks().Monotonic, actions.Deadline)
 	for _, certificate := range actions.Certificates {
@@ -391,11 +395,13 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	for _, request := range actions.SignRequests {
 		if request.Statement.Type == protocol.TypePrepare {
 			o.checkVoterClock(p, request.Statement)
+			p.observed.hasPrepared = true
 		}
 	}
+	p.observed.trackResumption(p.status, o.simulation.now)
 	for _, send := range actions.Sends {
-		if vote, isVote := send.Message.Body.(*wire.Vote); isVote && vote.Statement.Type == protocol.TypeCommit {
-			o.checkCommitRelease(p, vote.Statement)
+		if vote, isFound := o.findOwnVote(p, send.Message.Body); isFound && vote.Type == protocol.TypeCommit {
+			o.checkCommitRelease(p, vote)
 		}
 	}
 	if o.simulation.scenario.AreProofsShared {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
 )
 
 // PropertyNeverEarly is that no certificate exists before the honest median clock has reached its time.
@@ -28,6 +29,18 @@ func (o *oracle) hasClockReached(m *member, header *protocol.Header) bool {
 		end = change.since
 	}
 	return false
+}
+
+// findOwnVote returns the vote of p that body reveals, alone or in the sum of its group.
+func (o *oracle) findOwnVote(p *process, body wire.Body) (vote protocol.Statement, isFound bool) {
+	switch body := body.(type) {
+	case *wire.Vote:
+		return body.Statement, true
+	case *wire.GroupSum:
+		index, isMember := o.verifiers[body.MemberSetHash].MemberSet.FindIndex(p.id)
+		return body.Statement, isMember && body.Signers.Contains(index)
+	}
+	return vote, false
 }
 
 // checkCommitRelease is called when p sends a commit vote.

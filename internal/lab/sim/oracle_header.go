@@ -27,6 +27,12 @@ type observations struct {
 	timer            deadlineTimer
 	// signing runs from the request for a vote until it is synced, and quorum from its sending until its certificate.
 	signing, quorum voteTimer
+	// heldCommits holds the logged commit votes whose intervals in quorum have not started.
+	heldCommits []protocol.Statement
+	// hasPrepared is set once the process has requested a prepare vote since it last reported a recovery.
+	hasPrepared bool
+	// awaitedQuorumAt is the latest time at which it reported no_quorum without hasPrepared.
+	awaitedQuorumAt time.Duration
 }
 
 type proposalArrival struct {

@@ -74,6 +74,24 @@ func (timer *deadlineTimer) findSecondLargest(startTime time.Duration) time.Dura
 	return slices.Sorted(maps.Values(timer.excesses))[len(timer.excesses)-2]
 }
 
+// timeHeldCommits starts the interval of each logged commit vote whose header p has, once the clock of p shows that header's time.
+// The only collector of a group sends its own vote to no peer, so timeVotes cannot see that release.
+func (o *oracle) timeHeldCommits(p *process) {
+	now := o.simulation.now
+	p.observed.heldCommits = slices.DeleteFunc(p.observed.heldCommits, func(vote protocol.Statement) bool {
+		proposed := o.proposals[vote.HeaderHash]
+		if proposed == nil || proposed.header.Batch <= p.observed.batch {
+			return true
+		}
+		hasHeader := proposed.header.Coordinator == p.id || p.observed.findArrival(vote.HeaderHash) >= 0
+		isReleased := hasHeader && now+p.clockOffset >= o.convertTime(proposed.header.TimeUnixMillis)
+		if isReleased {
+			p.observed.quorum.startInterval(vote, now)
+		}
+		return isReleased
+	})
+}
+
 // timeVotes follows the votes of one process from outside its engine. The signer's return ends the signing interval.
 func (observed *observations) timeVotes(actions *consensus.Actions, now time.Duration) {
 	for _, request := range actions.SignRequests {

@@ -16,6 +16,9 @@ const PropertyLowestTicket Property = "lowest ticket"
 // announcerCount is the expected number of tickets that are low enough to be announced.
 const announcerCount = 10
 
+// precedingBatchCount is the number of batches by which an election starts before its own.
+const precedingBatchCount = 3
+
 type ticketKey struct {
 	member protocol.MemberID
 	batch  uint64
@@ -48,19 +51,37 @@ func (m *member) canVote() bool {
 	return p.pausedUntil <= m.simulation.now && (p.status.State == consensus.StateVoting || p.status.State == consensus.StateStalled)
 }
 
+// trackResumption notes that a process which is past its horizon still waits for its first reservations. It may sign no ticket meanwhile.
+func (observed *observations) trackResumption(status consensus.Status, now time.Duration) {
+	if status.State == consensus.StateRecovering {
+		observed.hasPrepared = false
+	} else if !observed.hasPrepared && status.Reason == consensus.ReasonNoQuorum {
+		observed.awaitedQuorumAt = now
+	}
+}
+
+// getElectionStart returns a time before the election for header began. header.Batch exceeds precedingBatchCount.
+func (o *oracle) getElectionStart(header *protocol.Header) time.Duration {
+	return o.proposals[o.chain[header.Batch-precedingBatchCount].hash].proposedAt
+}
+
+// wasResuming reports whether m reported no_quorum during the election for header, before its first prepare vote after a recovery.
+func (o *oracle) wasResuming(m *member, header *protocol.Header) bool {
+	return header.Batch > precedingBatchCount && len(m.processes) == 1 && m.processes[0].observed.awaitedQuorumAt >= o.getElectionStart(header)
+}
+
 // isElectionUndisturbed reports whether the network has met the stated assumptions since before the election for header began.
 func (o *oracle) isElectionUndisturbed(header *protocol.Header) bool {
-	const precedingBatchCount = 3
 	s, conditions := o.simulation, &o.simulation.network.conditions
 	roundTrip, period := 2*(conditions.MinDelay+conditions.Jitter)+conditions.getMaxRoundTrip(), o.getParameters(header).GetPeriod()
 	declared := min(o.getParameters(header).GetMaxRoundTrip(), period*3/5)
-	return header.Batch > precedingBatchCount && s.disturbedUntil < o.proposals[o.chain[header.Batch-precedingBatchCount].hash].proposedAt &&
+	return header.Batch > precedingBatchCount && s.disturbedUntil < o.getElectionStart(header) &&
 		roundTrip*3/2 <= max(period*7/10, declared*3/2) && roundTrip/2+2*s.scenario.MaxClockSkew <= period/5+max(period/10, declared/2) &&
 		!slices.ContainsFunc(s.members, func(m *member) bool { return m.isHonest() && !m.canVote() && m.isInOffice() })
 }
 
-// checkLowestTicket computes every honest ticket from the keys. The lowest must not lose, unless a
-// liar's lower one silenced it, and nor must any that was announced. Whether it came before the anchors is the engine's concern.
+// checkLowestTicket computes every honest ticket from the keys. The lowest must not lose, unless a liar's lower one silenced it
+// or its member had not resumed voting, and nor must any that was announced. Whether it came before the anchors is the engine's concern.
 func (o *oracle) checkLowestTicket(header *protocol.Header, convicted protocol.Bitmap, winner protocol.Ticket) {
 	s, verifier := o.simulation, o.verifiers[header.MemberSetHash]
 	input, limit := verifier.BuildTicketInput(header.Seed, header.Batch), math.MaxUint64/uint64(max(verifier.GetMemberCount(), announcerCount))*announcerCount
@@ -75,6 +96,10 @@ func (o *oracle) checkLowestTicket(header *protocol.Header, convicted protocol.B
 			continue
 		}
 		history := o.tickets[ticketKey{holder.ID, header.Batch}]
+		if !history.isAnnounced && o.wasResuming(s.members[holder.ID], header) {
+			s.counts["ticket of resuming member"]++
+			continue
+		}
 		lowerCount, isAnyAnnounced = lowerCount+1, isAnyAnnounced || history.isAnnounced
 		if ticket.IsLower(&lowest) {
 			lowest, isLowestSilenced = ticket, slices.ContainsFunc(history.rivalPrefixes, func(rival uint64) bool { return rival <= prefix })
