@@ -111,8 +111,8 @@ Each part of these fixes was taken out in turn.
 | Result | Parts |
 | --- | --- |
 | Its test failed | the [seven small faults](bug-small-faults-of-nodes-and-tools.md), the size of a page of handovers, the three checks of a channel's or a token's certificate, the observer's wait for every source, the streams' memory limit, and the rule for a shared FAT mount |
-| No test failed; one does now | the size of a list of proofs, `support-bundle` with a signer's file, the warning of `check` for a possible authority, and the stream route's use of the memory limit |
-| No test fails | three calls of tested functions: the FAT rule on a real mount, the key file's read error on its way to the log, and the retry on a full disk while a node waits for handovers |
+| No test failed; one does now | the size of a list of proofs, `support-bundle` with a signer's file, the warning of `check` for a possible authority, the stream route's use of the memory limit, the key file's read error on its way to the log, and the retry on a full disk while a node waits for handovers |
+| No test fails | one call of a tested function: the FAT rule on a real mount |
 
 With each retry of `nodetest` logged, one run of the packages with real nodes, on 4 cores of a busy host, needed none. The retries stay, because a stalled host would otherwise fail those tests.
 
@@ -132,3 +132,9 @@ The same model read each change to an existing test, CI step, scenario or promis
 | The observer's scripted sources | They answer time requests, and keep their assertions. |
 
 The new and changed tests passed 3 to 15 times each on 2 cores beside two busy loops; the deterministic ones of the simulator and the restart model ran once.
+
+### The deadline of a starting node's fetch
+
+A third model took 11 parts of 6f881bf3 and 49c0459c out in turn. The tests of those commits failed for 7.
+The test of 49c0459c covered only its predicate, not its three uses, and nothing required that a node asks all members after 10 s.
+`members.SingleHolderExtendsFetchOnlyWithFullPage` and `members.FetchAsksAllMembersBeforeItGivesUpHandover` fail for those four.

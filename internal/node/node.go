@@ -63,7 +63,7 @@ type Environment struct {
 	OpenVoteLog    func(path string) (signer.File, error)
 	OpenArchive    func(directory string, options archive.Options) (*archive.Archive, error)
 	OpenNetwork    func(transport.Config) (transport.Network, error)
-	// FaultHook receives the writes and syncs of the overflow log and of received statements.
+	// FaultHook receives the writes and syncs of the handover log, the overflow log and received statements.
 	FaultHook diskfault.Hook
 	// ObservationInterval replaces the hour of the service report, unless it is 0.
 	ObservationInterval time.Duration

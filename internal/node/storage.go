@@ -49,6 +49,7 @@ func (n *node) trackSetNumber() (err error) {
 	n.handovers.ReportSetNumberError = func(err error) {
 		n.logger.Error("member.set write failed; retrying; make the directory of vote_log_file writable", "error", err)
 	}
+	n.handovers.SetFaultHook(n.environment.FaultHook)
 	n.handovers.WatchFiles(n.stateFiles)
 	n.minSetNumber, err = n.handovers.TrackSetNumber(filepath.Dir(n.config.VoteLogFile))
 	if readErr := n.handovers.SetNumberReadError; readErr != nil {

@@ -21,6 +21,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/recordlog"
 	"laketon.example/laketon/internal/storage/statefile"
 )
@@ -201,6 +202,9 @@ func (log *Log) Sync() error {
 	log.saveValidationRecord()
 	return nil
 }
+
+// SetFaultHook passes the writes and syncs of the log's records to hook. It precedes concurrent use.
+func (log *Log) SetFaultHook(hook diskfault.Hook) { log.file.FaultHook = hook }
 
 // WatchFiles makes monitor restore the log and the files beside it. It precedes TrackSetNumber.
 func (log *Log) WatchFiles(monitor *statefile.Monitor) {

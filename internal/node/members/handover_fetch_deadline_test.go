@@ -1,0 +1,109 @@
+package members
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/wire"
+)
+
+func newFetchingService(trust *protocol.TrustStore, addresses []protocol.AddressRecord) *Service {
+	return &Service{
+		logger: slog.New(slog.DiscardHandler), trust: trust, identity: NewIdentity(new(config.Config), trust),
+		clock: core.NewClock(time.Now, core.NewBootClockReader()), events: core.NewInbox(),
+		manager: membership.New(membership.Config{
+			Trust: trust, Self: membership.NoMember, GenesisAddresses: addresses, Random: rand.New(rand.NewPCG(1, 1)), SaveState: func([]byte) error { return nil },
+		}, protocol.Instant{}, nil),
+	}
+}
+
+// servePasses returns a source that supplies the handovers up to lastNumbers[i] in pass i of a fetch. Its first pass lasts fetchTimeout.
+func servePasses(t *testing.T, trust *protocol.TrustStore, lastNumbers []uint32) *handoverSource {
+	var passIndex atomic.Int32
+	return serveSource(t, trust, func(decoded codec.Value) []byte {
+		if request, isHandoverRequest := decoded.(*wire.HandoverRequest); isHandoverRequest {
+			// The comparison ends a pass. The delay refills the port's rate limit, which the first pass exhausts.
+			passIndex.Add(1)
+			time.Sleep(500 * time.Millisecond)
+			return codec.Encode(membership.BuildHandoverResponse(trust, request.MaxNumber))
+		}
+		index := min(int(passIndex.Load()), len(lastNumbers)-1)
+		page := &wire.Directory{HasMore: index < len(lastNumbers)-1}
+		for number := decoded.(*wire.DirectoryRequest).SetNumber + 1; number <= lastNumbers[index]; number++ {
+			page.Handovers = append(page.Handovers, *trust.GetHandover(number))
+		}
+		switch {
+		case len(page.Handovers) > 0:
+			return codec.Encode(page)
+		case index == 0:
+			return nil // A declined query is repeated until fetchTimeout.
+		}
+		return []byte{0xff} // A malformed page ends the pass at once.
+	})
+}
+
+func TestSingleHolderExtendsFetchOnlyWithFullPage(t *testing.T) {
+	t.Parallel()
+	const pageSize = wire.MaxDirectoryHandoverCount
+	held := buildHandovers(pageSize+2, 0).Trust
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	for name, test := range map[string]struct {
+		lastNumbers   []uint32
+		expectedCount int
+	}{
+		"full page before the deadline": {[]uint32{pageSize, pageSize, pageSize + 2}, pageSize + 2},
+		"full page after the deadline":  {[]uint32{1, pageSize + 1, pageSize + 2}, pageSize + 2},
+		"single handovers":              {[]uint32{1, 2, 3}, 2},
+	} {
+		trust, addresses := held.CopyUpTo(0), make([]protocol.AddressRecord, 4)
+		for index := range 3 {
+			addresses[index].Address = serveSource(t, held, func(codec.Value) []byte { return codec.Encode(new(wire.Directory)) }).address
+		}
+		addresses[3].Address = servePasses(t, held, test.lastNumbers).address
+		service := newFetchingService(trust, addresses)
+		fetches.Go(func() {
+			assert.NoError(t, service.FetchHandovers(t.Context()), name)
+			assert.Equal(t, test.expectedCount, len(trust.ListHandovers()), name)
+		})
+	}
+}
+
+// With f=fetchSourceCount, all sampled holders could be liars. Every port declines its pages until one beyond the sample is asked.
+func TestFetchAsksAllMembersBeforeItGivesUpHandover(t *testing.T) {
+	t.Parallel()
+	parameters, addresses := protocol.GetDefaultParameters(), make([]protocol.AddressRecord, 3*fetchSourceCount+1)
+	parameters.EpochLength = 8
+	network := testnet.New(len(addresses), 1, parameters)
+	network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	held := network.Trust
+	var askedCount atomic.Int32
+	for index := range addresses {
+		countPort := sync.OnceFunc(func() { askedCount.Add(1) })
+		addresses[index].Address = serveSource(t, held, func(decoded codec.Value) []byte {
+			countPort()
+			if request, isHandoverRequest := decoded.(*wire.HandoverRequest); isHandoverRequest {
+				return codec.Encode(membership.BuildHandoverResponse(held, request.MaxNumber))
+			} else if askedCount.Load() <= fetchSourceCount {
+				return nil
+			}
+			return codec.Encode(&wire.Directory{Handovers: []protocol.Handover{*held.GetHandover(1)}})
+		}).address
+	}
+	trust := held.CopyUpTo(0)
+	require.NoError(t, newFetchingService(trust, addresses).FetchHandovers(t.Context()))
+	require.NotNil(t, trust.GetHandover(1))
+}
