@@ -8,4 +8,6 @@ Found by a model testing gateways with real processes.
 - **A gap,** found by a model testing the fix: a lost ledger passed no `first_attempt_batch`, and paid again. A new ledger now passes 1. A firm that really is new then creates its ledger as after a `key-expired`.
 - **Rejected:** that floor for every joiner, whose application may rightly pass an earlier batch. Requiring the field at such a gateway, which would refuse each new firm that omits it.
 - **Test:** `gateway.JoinerRefusesRetryOfFirmThatItMayReplace`, which failed without the fix, and the step `gateway-examples`.
-- **Limit:** no gateway can tell which former id was its firm's. A request without `first_attempt_batch`, or after two separate changes, relies on the application, as the manual says.
+- **A second gap,** found by a model reading the fix: a retry without `first_attempt_batch`, or after two separate changes, was final again. A gateway now takes a former member with its own name for its firm. It then requires the field, with a batch after that removal. Test: `gateway.FirmThatRejoinsUnderItsNameRepeatsNoEntry`, which failed without the fix.
+- **Cost:** such a firm needs the field for good, as after a lost disk.
+- **What remains:** under another name, the gateway has the inputs of a new firm's. Requiring the field of every joiner that replaces a member would refuse the requests of new firms that follow the released manual, as in `replacing_all_members_stops_stream`, and would still miss two separate changes. Test: `KnownIssueFirmThatRejoinsUnderAnotherNameRepeatsEntry`.

@@ -261,12 +261,31 @@ func (gateway *gateway) findReplacementBatch() uint64 {
 	return 0
 }
 
+// findFormerIDEndBatch returns the batch after the last removal of an earlier member with this member's name, or 0.
+func (gateway *gateway) findFormerIDEndBatch() uint64 {
+	trust, names, endBatchByName := gateway.config.Node.GetTrustStore(), map[protocol.MemberID]string{}, map[string]uint64{}
+	for _, member := range trust.GetGenesis().MemberSet.Members {
+		names[member.ID] = member.Name
+	}
+	for _, handover := range trust.ListHandovers() {
+		for _, removed := range handover.Update.Removed {
+			endBatchByName[names[removed]] = handover.Certificate.Header.Batch + 1
+		}
+		for _, member := range handover.Update.Updated {
+			if names[member.ID] = member.Name; member.ID == gateway.Member {
+				return endBatchByName[member.Name]
+			}
+		}
+	}
+	return 0
+}
+
 func (gateway *gateway) openStores() (err error) {
-	config, testing := &gateway.config, &gateway.config.Testing
+	config, testing, formerIDEndBatch := &gateway.config, &gateway.config.Testing, gateway.findFormerIDEndBatch()
 	if gateway.Queue, err = queue.Open(queue.Options{
 		Directory: config.DataDirectory, Member: gateway.Member, ReportFailure: func(err error) { gateway.ReportFailure(core.OperationDisk, err) },
 		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
-		MinKeyFloorBatch: gateway.findReplacementBatch(),
+		MinKeyFloorBatch: max(gateway.findReplacementBatch(), formerIDEndBatch), HasFormerMemberID: formerIDEndBatch > 0,
 	}); err != nil {
 		return fmt.Errorf("open the queue: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -206,4 +208,45 @@ func TestJoinerRefusesRetryOfFirmThatItMayReplace(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rejoinWithFinalEntry returns the ready gateway of the last member, and an entry that member 3 has made final before the edits.
+func (c *cluster) rejoinWithFinalEntry() (joiner *firm, posted document.PostedEntry) {
+	leaver, joiner := c.firms[3], c.firms[len(c.firms)-1]
+	c.chain.namingDelay.Store(16)
+	c.startAndWait(c.firms[:len(c.firms)-1]...)
+	require.Empty(c, leaver.postNewEntries(1, 1))
+	joiner.startGateway()
+	c.waitUntil("the joiner is ready", joiner.isReady)
+	require.Equal(c, listKeys(leaver.acknowledged), c.firms[0].listFinalKeys(leaver.member))
+	return joiner, leaver.acknowledged[0]
+}
+
+func TestFirmThatRejoinsUnderItsNameRepeatsNoEntry(t *testing.T) {
+	const removalBatch = 24
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = removalBatch }
+	leaving, names := []protocol.MemberID{3}, []string{"member-0003"}
+	for _, edits := range [][]testnet.Edit{{{Leaving: leaving, JoinCount: 1, JoinerNames: names}}, {{Leaving: leaving}, {JoinCount: 1, JoinerNames: names}}} {
+		t.Run(fmt.Sprint("changeCount=", len(edits)), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 5, edits: edits, editParameters: editParameters}, func(c *cluster) {
+				joiner, posted := c.rejoinWithFinalEntry()
+				for _, joiner.firstAttemptBatch = range []*uint64{nil, new(uint64(removalBatch))} {
+					_, problem := joiner.postEntries(posted)
+					require.Equal(c, document.ProblemKeyExpired, problem)
+				}
+				*joiner.firstAttemptBatch++
+				require.Empty(c, joiner.postNewEntries(1, 1))
+			})
+		})
+	}
+}
+
+func TestKnownIssueFirmThatRejoinsUnderAnotherNameRepeatsEntry(t *testing.T) {
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = 24 }
+	runCluster(t, clusterOptions{memberCount: 5, edits: []testnet.Edit{{Leaving: []protocol.MemberID{3}, JoinCount: 1}}, editParameters: editParameters}, func(c *cluster) {
+		joiner, posted := c.rejoinWithFinalEntry()
+		_, _ = joiner.postEntries(posted)
+		joiner.waitForEmptyQueue()
+		knownissue.RequireReproduced(t, slices.Equal([]string{posted.Key}, c.firms[0].listFinalKeys(joiner.member)))
+	})
 }

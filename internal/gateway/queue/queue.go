@@ -38,8 +38,10 @@ type Options struct {
 	MaxKeyCount     int
 	// MinKeyFloorBatch follows the last batch in which the firm may have had another member id, whose keys the queue lacks.
 	MinKeyFloorBatch uint64
-	SegmentSize      int64
-	FaultHook        diskfault.Hook
+	// HasFormerMemberID states that the firm is known to have had another member id, so each new key needs firstAttemptBatch.
+	HasFormerMemberID bool
+	SegmentSize       int64
+	FaultHook         diskfault.Hook
 	// ReportFailure, unless it is nil, receives the loss of a file, and failures to write one again.
 	ReportFailure func(error)
 }

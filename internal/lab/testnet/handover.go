@@ -12,6 +12,8 @@ import (
 // Edit describes the next member set of a [Network].
 type Edit struct {
 	JoinCount int
+	// JoinerNames replaces the default names of the first joiners.
+	JoinerNames []string
 	// The lists are in ascending order.
 	Leaving, Rotating, Reinstated []protocol.MemberID
 	Parameters                    *protocol.Parameters
@@ -55,6 +57,9 @@ func (network *Network) BuildSuccession(edit Edit) *Succession {
 		owner, keys := signer.NewOwnerKey(requireValue(signer.GenerateSeed(random))), generateKeys()
 		result.Owners, result.Keys = append(result.Owners, owner), append(result.Keys, keys)
 		name := fmt.Sprintf("member-%04d", int(verifier.MemberSet.NextMemberID)+index)
+		if index < len(edit.JoinerNames) {
+			name = edit.JoinerNames[index]
+		}
 		change.Joining = append(change.Joining, protocol.Applicant{MemberRecord: owner.SignMemberRecord(name, 0, keys), AddressRecord: keys.SignAddress("127.0.0.1:1", 0)})
 	}
 	if edit.JoinCount+len(edit.Leaving)+len(edit.Reinstated) == 0 && edit.Parameters == nil {
