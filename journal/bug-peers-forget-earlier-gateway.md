@@ -15,6 +15,6 @@ Listed as two known issues by models testing second gateways.
   `RestartedGatewayTakesOverFromStoppedSuccessorThatSealsNeed` had required that a gateway with one of three peers is ready, and now requires its refusal.
 - **Cost:** a gateway that is new, was superseded or has reported its stop refuses entries while too few others run, unless it has `--abandon-earlier-gateways`. With 300 members a start needs 183 connections instead of 100, which are opened 20 ms apart. Each new record costs every peer a write, at most four a second.
 - **What remains:**
-  - A backup has `sole_gateway`, and so does a disk that could not delete it. Started without enough peers, either takes entries beside a later gateway's pending ones. That is an old disk, after which the application posts again in order.
+  - A snapshot has `sole_gateway`, and so does a disk that could not delete it. That is [an old disk](bug-backup-keeps-sole-gateway.md), after which the application posts again in order.
   - The common peers may all lie. With 4 members, the first gateway hears from the liar and peer A, and the second from the liar and peer B, while A and B have not met since. Each cannot tell that from one stopped peer, which it must tolerate, so no count of answers helps. Test: `KnownIssueLiarAndPartitionHideEarlierGateway`.
   - Peers keep three reports of a member with a TLS key and three without, so a replay still works once three later addresses have given one of the same kind. Any bound has such a case. A report that covers all earlier gateways would need a new kind of record, and was not attempted. Test: `KnownIssueReplayedRecordHoldsEntriesAfterManyMoves`.

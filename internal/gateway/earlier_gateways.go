@@ -72,7 +72,7 @@ type orderState struct {
 }
 
 func (order *orderState) needsRefresh() bool {
-	return !order.hasRefreshed || len(order.predecessors) > 0 || order.draining != nil
+	return !order.hasRefreshed || len(order.predecessors) > 0 || order.draining != nil || len(order.abandoned) > 0 && order.hasTimedOut
 }
 
 // loadOrderState treats a damaged file like an absent one. Only the peers' records then show earlier gateways.
@@ -230,9 +230,10 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 }
 
 // reportAbandonedGateway signs one record for an abandoned gateway, for which later data directories would otherwise wait again.
-func (gateway *gateway) reportAbandonedGateway(ctx context.Context, batch *chain.Batch) error {
+// It requires isRefreshed, because the report would replace the secondary record of a later process at that address.
+func (gateway *gateway) reportAbandonedGateway(ctx context.Context, batch *chain.Batch, isRefreshed bool) error {
 	order := gateway.order
-	if order.abandoned = slices.DeleteFunc(order.abandoned, gateway.Peers.HasReported); len(order.abandoned) == 0 || !order.hasRefreshed || !order.hasTimedOut {
+	if order.abandoned = slices.DeleteFunc(order.abandoned, gateway.Peers.HasReported); len(order.abandoned) == 0 || !isRefreshed || !order.hasRefreshed || !order.hasTimedOut {
 		return nil
 	}
 	err := gateway.announceReport(ctx, peer.Record{Batch: batch.Number, Role: peer.RoleDrained, ProcessID: order.abandoned[0].ProcessID, Address: order.abandoned[0].Address})

@@ -786,3 +786,43 @@ func TestRandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder(t *testing.T) {
 		})
 	}
 }
+
+// The moved gateway has yet to report for its former address when it is cut off, and a later process there has pending entries by then.
+func TestLateReportReplacesNoDrainingRecordOfLaterProcess(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		moved, setFirstConnected := first.addGateway(first.config.DataDirectory), first.interceptDials()
+		second := moved.addGateway(c.TempDir())
+		latest, setMovedConnected := second.addGateway(c.TempDir()), moved.interceptDials()
+		second.refuseDials(moved)
+		c.startAndWait(c.firms...)
+		expected := []string{first.crashWithPendingEntry(setFirstConnected)}
+		services := moved.exposeServices()
+		moved.startGateway()
+		time.Sleep(4 * period)
+		second.startGateway()
+		c.waitUntil("the moved gateway has drained", func() bool {
+			return slices.ContainsFunc(services.Load().Peers.FindOwnRecords().Secondaries, func(record peer.Record) bool {
+				return record.Address == moved.config.PeerAddress && record.Role == peer.RoleDrained
+			})
+		})
+		// Its node passes on no certificate meanwhile, so it signs nothing.
+		moved.nodeDelay.Store(int64(24 * period))
+		time.Sleep(2 * period)
+		setMovedConnected(false)
+		first.refuseDials(moved)
+		latest.refuseDials(moved)
+		first.config.DataDirectory = c.TempDir()
+		c.startAndWait(first)
+		expected = append(expected, first.postBacklog("a")...)
+		c.startAndWait(latest)
+		first.stopGateway()
+		expected = append(expected, latest.postKey("later"))
+		moved.nodeDelay.Store(0)
+		time.Sleep(24 * period)
+		setMovedConnected(true)
+		time.Sleep(12 * period)
+		first.startGateway()
+		c.checkDrain(first, latest, expected)
+	})
+}

@@ -94,7 +94,7 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 		if role, isDue := gateway.selectRole(state, batch, records, isRefreshed); isDue && batch.HasMember(gateway.Member) {
 			gateway.ReportFailure(core.OperationNode, gateway.publishRecord(ctx, state, batch, role))
 		} else if batch.HasMember(gateway.Member) && batch.Number > gateway.identity.record.Batch {
-			gateway.ReportFailure(core.OperationNode, gateway.reportAbandonedGateway(ctx, batch))
+			gateway.ReportFailure(core.OperationNode, gateway.reportAbandonedGateway(ctx, batch, isRefreshed))
 		}
 	}
 }
@@ -102,7 +102,7 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 // detectLaterRecord asks the peers before this process signs, because the data directory may be a backup, or may not show that it was superseded.
 func (gateway *gateway) detectLaterRecord(ctx context.Context) {
 	stored, period := *gateway.identity.record, gateway.Chain.GetLatest().Parameters.GetPeriod()
-	if gateway.order.isSole || gateway.identity.isUnchecked || gateway.config.AbandonsEarlierGateways {
+	if gateway.order.isSole || gateway.config.AbandonsEarlierGateways || gateway.identity.isUnchecked && gateway.confirmReleasedRecord(ctx) {
 		gateway.Peers.AcceptEmptyAnswers()
 	}
 	if gateway.hasPublished() || stored.Role != peer.RoleActive {
@@ -123,6 +123,28 @@ func (gateway *gateway) detectLaterRecord(ctx context.Context) {
 		gateway.processID = peer.NewProcessID(stored.GetStartBatch())
 		gateway.IsSuperseded.Store(true)
 	}
+}
+
+// confirmReleasedRecord reports whether enough peers accept the stored record of commit a5c6ce3f, which may be that of a superseded gateway.
+// It has no timeout, because peers of that commit forget a later gateway at the next record. It returns false at once if peers cannot use the stored one.
+func (gateway *gateway) confirmReleasedRecord(ctx context.Context) bool {
+	stored, startTime := *gateway.identity.record, time.Now()
+	defer gateway.OrderRefusal.Store(nil)
+	for isAccepted := false; !gateway.hasPublished() && stored.Address == gateway.config.PeerAddress; {
+		latest := gateway.Chain.GetLatest()
+		if ctx.Err() != nil || gateway.Peers.FindOwnRecords().Active != stored || gateway.hasRotatedSince(&stored, latest) {
+			break
+		} else if isAccepted {
+			return true
+		}
+		gateway.publishOrderRefusal(gateway.order, time.Since(startTime) >= computeSilenceTimeout(latest))
+		requestCtx, cancel := context.WithTimeout(ctx, refreshPeriodCount*latest.Parameters.GetPeriod())
+		if isAccepted = gateway.Peers.ConfirmOwnRecord(requestCtx); !isAccepted {
+			channels.WaitForDelay(ctx, latest.Parameters.GetPeriod()/10)
+		}
+		cancel()
+	}
+	return false
 }
 
 // hasPublished reports whether the gateway's last record has its present process id.

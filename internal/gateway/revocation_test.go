@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func TestNewIdentityAndRotationRevokeCopyOfIdentity(t *testing.T) {
@@ -57,5 +58,33 @@ func TestRestoredBackupDoesNotReviveRevokedKey(t *testing.T) {
 		copied.startGateway()
 		time.Sleep(2 * period)
 		require.Error(c, downloadBatch(services.Load(), batch, time.Second))
+	})
+}
+
+// The active gateway never stops waiting for the second, so it has settled no earlier record.
+func TestGatewayOfRemovedFirmRefusesRevokedKey(t *testing.T) {
+	const handoverBatch = 60
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
+	runCluster(t, clusterOptions{memberCount: 5, edits: []testnet.Edit{{Leaving: []protocol.MemberID{4}}}, editParameters: editParameters}, func(c *cluster) {
+		c.chain.namingDelay.Store(handoverBatch / 2)
+		owner := c.firms[4]
+		second := owner.addGateway(c.TempDir())
+		owner.lastNodeBatch, second.lastNodeBatch = handoverBatch, handoverBatch
+		c.startAndWait(c.firms...)
+		owner.postBacklog("a")
+		c.startAndWait(second)
+		second.postKey("later")
+		owner.stopGateway()
+		second.stopGateway()
+		copied := second.addGateway(owner.config.DataDirectory)
+		copied.lastNodeBatch, owner.config.DataDirectory = handoverBatch, c.TempDir()
+		owner.startGateway()
+		c.waitUntil("the member has left", func() bool { return owner.getStatus().State == document.GatewayLeft })
+		time.Sleep(4 * period)
+		copied.startGateway()
+		second.startGateway()
+		c.waitUntil("the awaited gateway has the stream", func() bool { return second.getStatus().State == document.GatewayLeft })
+		time.Sleep(20 * period)
+		require.Less(c, copied.getStatus().AppliedBatch, uint64(handoverBatch/2))
 	})
 }

@@ -188,6 +188,42 @@ func TestSupersededGatewayThatRestartsWithoutPeersTakesNoEntry(t *testing.T) {
 	})
 }
 
+// The manual's restore omits sole_gateway. A snapshot keeps it, and only the application's repeated posts then keep the order.
+func TestRestoredBackupAmongEarlierPeersKeepsOrder(t *testing.T) {
+	for _, isSnapshot := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSnapshot=", isSnapshot), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				first, isEarlierRelease := c.firms[3], c.mockEarlierRelease()
+				second := first.addGateway(c.TempDir())
+				setFirstConnected, setSecondConnected := first.interceptDials(), second.interceptDials()
+				c.startAndWait(c.firms...)
+				backup := first.copyDisk()
+				first.stopGateway()
+				c.startAndWait(second)
+				key := second.crashWithPendingEntry(setSecondConnected)
+				if first.config.DataDirectory = backup; !isSnapshot {
+					require.NoError(c, os.Remove(filepath.Join(backup, "sole_gateway")))
+				}
+				isEarlierRelease.Store(true)
+				setFirstConnected(false)
+				first.startGateway()
+				time.Sleep(8 * period)
+				if setFirstConnected(true); !isSnapshot {
+					first.requireWaitsForPeers()
+					return
+				}
+				c.waitUntil("the restored gateway is ready", first.isReady)
+				expected := []string{first.postKey(key), first.postKey("later")}
+				first.waitForEmptyQueue()
+				isEarlierRelease.Store(false)
+				second.startGateway()
+				c.waitUntil("the second gateway is ready", second.isReady)
+				c.checkDrain(first, second, expected)
+			})
+		})
+	}
+}
+
 // mockEarlierRelease makes the peers of firm 3 answer like commit a5c6ce3f once the result is set.
 func (c *cluster) mockEarlierRelease() *atomic.Bool {
 	isEarlierRelease := new(atomic.Bool)
@@ -266,31 +302,84 @@ func TestKnownIssueInterruptedStartAmongEarlierPeersRefusesEntries(t *testing.T)
 	})
 }
 
-func TestKnownIssueReleasedSpareAmongEarlierPeersOvertakes(t *testing.T) {
+// convertToReleasedDirectory gives the stopped f a directory like that of commit a5c6ce3f: an identity without a checksum, and no other record.
+func (f *firm) convertToReleasedDirectory() {
+	path := filepath.Join(f.config.DataDirectory, "identity")
+	stored, err := segmentlog.ReadRecordFile(path)
+	require.NoError(f, err)
+	require.NoError(f, os.WriteFile(path, stored.Payload, 0o600))
+	for _, name := range []string{"earlier_gateways", "peer_records", "sole_gateway"} {
+		require.NoError(f, os.RemoveAll(filepath.Join(f.config.DataDirectory, name)))
+	}
+}
+
+func TestReleasedSpareAmongEarlierPeersLetsNoEntryOvertake(t *testing.T) {
+	for _, hasMoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasMoved=", hasMoved), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				spare, isEarlierRelease := c.firms[3], c.mockEarlierRelease()
+				active := spare.addGateway(c.TempDir())
+				setSpareConnected, setActiveConnected := spare.interceptDials(), active.interceptDials()
+				c.startAndWait(c.firms...)
+				spare.stopGateway()
+				if spare.convertToReleasedDirectory(); hasMoved {
+					spare.config.PeerAddress = "moved:1"
+				}
+				c.startAndWait(active)
+				key := active.crashWithPendingEntry(setActiveConnected)
+				isEarlierRelease.Store(true)
+				setSpareConnected(false)
+				spare.startGateway()
+				time.Sleep(8 * period)
+				setSpareConnected(true)
+				time.Sleep(20 * period)
+				require.Equal(c, document.ProblemCatchingUp, spare.postNewEntries(1, 1))
+				isEarlierRelease.Store(false)
+				c.startAndWait(active)
+				c.checkDrain(active, spare, []string{key, active.postKey("later")})
+			})
+		})
+	}
+}
+
+func TestReleasedDirectoryNeedsNoOptionAfterStartsWithoutPeers(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		spare, isEarlierRelease := c.firms[3], c.mockEarlierRelease()
-		active := spare.addGateway(c.TempDir())
-		setSpareConnected, setActiveConnected := spare.interceptDials(), active.interceptDials()
+		f, isEarlierRelease := c.firms[3], c.mockEarlierRelease()
+		setConnected := f.interceptDials()
 		c.startAndWait(c.firms...)
-		spare.stopGateway()
-		// A directory of commit a5c6ce3f has an identity without a checksum, and no record of another gateway.
-		path := filepath.Join(spare.config.DataDirectory, "identity")
-		stored, err := segmentlog.ReadRecordFile(path)
-		require.NoError(c, err)
-		require.NoError(c, os.WriteFile(path, stored.Payload, 0o600))
-		spare.removeDirectory("earlier_gateways")
-		c.startAndWait(active)
-		active.crashWithPendingEntry(setActiveConnected)
+		f.stopGateway()
+		f.convertToReleasedDirectory()
 		isEarlierRelease.Store(true)
-		setSpareConnected(false)
-		spare.startGateway()
-		time.Sleep(8 * period)
-		setSpareConnected(true)
-		time.Sleep(20 * period)
-		_, _ = spare.postEntries(document.PostedEntry{Key: "later", Data: []byte{1}})
-		time.Sleep(8 * period)
-		knownissue.RequireReproduced(t, slices.Equal([]string{"later"}, c.firms[0].listFinalKeys(spare.member)))
+		setConnected(false)
+		for range 2 {
+			f.stopGateway()
+			f.startGateway()
+			f.requireWaitsForPeers()
+		}
+		setConnected(true)
+		c.waitUntil("the gateway is ready", f.isReady)
+		require.Empty(c, f.postNewEntries(1, 1))
+		c.checkStreams()
 	})
+}
+
+func TestAllReleasedDirectoriesStartTogether(t *testing.T) {
+	for _, hasMoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasMoved=", hasMoved), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				c.startAndWait(c.firms...)
+				for _, f := range c.firms {
+					f.stopGateway()
+					if f.convertToReleasedDirectory(); hasMoved {
+						f.config.PeerAddress, f.config.BootstrapAddresses = "moved."+f.config.PeerAddress, []string{"moved.peer0:1"}
+					}
+				}
+				c.startAndWait(c.firms...)
+				c.postForPeriods(1)
+				c.checkStreams()
+			})
+		})
+	}
 }
 
 func TestCleanMovesNeedNoOptionAfterOutageOfPeer(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
+var errNoSignature = errors.New("the node has signed nothing since the gateway's start")
+
 // SigningMonitor is a [chain.Node] that records whether its node signs. It is safe for concurrent use.
 type SigningMonitor struct {
 	chain.Node
@@ -49,7 +51,7 @@ func (monitor *SigningMonitor) checkSignatures(maxDuration time.Duration) error 
 	if duration := monitor.lastFailedAt.Sub(monitor.firstFailedAt); monitor.lastErr != nil && (duration >= maxDuration || !monitor.hasSigned) {
 		return fmt.Errorf("the node has signed nothing for %s: %w", duration.Round(time.Second), monitor.lastErr)
 	} else if !monitor.hasSigned {
-		return errors.New("the node has signed nothing since the gateway's start")
+		return errNoSignature
 	}
 	return nil
 }
@@ -70,7 +72,7 @@ func (services *Services) CheckProgress() error {
 		return streamErr
 	case services.Queue.HasMissingEntries():
 		return errors.New("the queue lacks acknowledged entries, which the stream has not shown so far")
-	case signingErr != nil:
+	case signingErr != nil && (orderErr == nil || !errors.Is(signingErr, errNoSignature)): // A gateway that waits for peers may have requested none.
 		return signingErr
 	case !services.HasPassedFence():
 		return cmp.Or(streamErr, fmt.Errorf("gateway has applied_batch=%d, expected a batch from after its start", appliedBatch))

@@ -91,16 +91,20 @@ func (network *Network) isRefusedAfterRemoval() bool {
 	return entry.FindRemoval(network.options.Trust, own.Member) != nil && network.directory.authorizeKey(own.Member, own.TLSKey) != nil
 }
 
-// isAwaitedAfterRemoval reports whether the member has left, and sender is a gateway of it that has neither drained nor been abandoned.
+// isAwaitedAfterRemoval reports whether the member has left, and sender is a gateway of it that has neither drained nor been abandoned, and whose address has no later TLS key.
 // Other members cannot know that, so only this gateway can give it the batches that decide its entries.
 func (network *Network) isAwaitedAfterRemoval(sender *Record) bool {
 	if sender.Member != network.options.Member || entry.FindRemoval(network.options.Trust, sender.Member) == nil {
 		return false
 	}
 	held := network.directory.findRecords(sender.Member)
-	return slices.ContainsFunc(slices.Concat(held.secondaries, held.predecessors), func(record *verifiedRecord) bool {
+	records := slices.Concat([]*verifiedRecord{held.active}, held.secondaries, held.predecessors)
+	return slices.ContainsFunc(records[1:], func(record *verifiedRecord) bool {
+		isRevoked := slices.ContainsFunc(records, func(later *verifiedRecord) bool {
+			return later != nil && later.Address == record.Address && later.HasTLSKey() && later.TLSKey != record.TLSKey && later.supersedesRecord(record)
+		})
 		isAwaited := record.MayHaveEntries() || record.Role == RoleActive && !held.hasReported(record)
-		return isAwaited && record.TLSKey == sender.TLSKey && record.GetStartBatch() > network.settledBatch.Load()
+		return isAwaited && !isRevoked && record.TLSKey == sender.TLSKey && record.GetStartBatch() > network.settledBatch.Load()
 	})
 }
 
@@ -113,8 +117,17 @@ func (network *Network) AcceptEmptyAnswers() { network.acceptsEmptyAnswers.Store
 // RefreshOwnRecords asks the connected peers for the records of this member, and reports whether CountRequiredAnswers of them have answered before ctx ends.
 // An answer counts only if it shows that the peer has stored this gateway's record or a later one, or after AcceptEmptyAnswers.
 func (network *Network) RefreshOwnRecords(ctx context.Context) bool {
+	return network.requestOwnRecords(ctx, network.acceptsEmptyAnswers.Load())
+}
+
+// ConfirmOwnRecord is RefreshOwnRecords as after AcceptEmptyAnswers. A peer of commit a5c6ce3f answers only if it authorizes this gateway's TLS key.
+func (network *Network) ConfirmOwnRecord(ctx context.Context) bool {
+	return network.requestOwnRecords(ctx, true)
+}
+
+func (network *Network) requestOwnRecords(ctx context.Context, acceptsEmptyAnswers bool) bool {
 	requiredCount := network.CountRequiredAnswers()
-	return network.CountPeers() >= requiredCount && network.exchangeWithPeers(ctx, nil, false) == requiredCount
+	return network.CountPeers() >= requiredCount && network.exchangeWithPeers(ctx, nil, false, acceptsEmptyAnswers) == requiredCount
 }
 
 // CountRequiredAnswers returns the number of peers that a seal needs, and at least a majority of them, so that two gateways of a member hear from a common peer.
@@ -131,8 +144,8 @@ func (network *Network) AnnounceRecord(ctx context.Context, announced Record) {
 	isListed := func(held *verifiedRecord) bool {
 		return held.Address == announced.Address && held.Batch >= announced.Batch
 	}
-	for network.exchangeWithPeers(ctx, recordList{network.credential.Load().record, announced}, true) > 0 {
-		network.exchangeWithPeers(ctx, nil, false)
+	for network.exchangeWithPeers(ctx, recordList{network.credential.Load().record, announced}, true, true) > 0 {
+		network.exchangeWithPeers(ctx, nil, false, network.acceptsEmptyAnswers.Load())
 		if slices.ContainsFunc(network.directory.findRecords(network.options.Member).secondaries, isListed) || !channels.WaitForDelay(ctx, retryDelay) {
 			return
 		}
@@ -140,7 +153,7 @@ func (network *Network) AnnounceRecord(ctx context.Context, announced Record) {
 }
 
 // exchangeWithPeers returns the number of answers, up to CountRequiredAnswers. Unless dialsPeers, it asks only the connected peers, and counts like RefreshOwnRecords.
-func (network *Network) exchangeWithPeers(ctx context.Context, records recordList, dialsPeers bool) (answerCount int) {
+func (network *Network) exchangeWithPeers(ctx context.Context, records recordList, dialsPeers, acceptsEmptyAnswers bool) (answerCount int) {
 	set, requiredCount := network.options.Trust.GetLatestVerifier().MemberSet, network.CountRequiredAnswers()
 	own := network.credential.Load().record
 	isCurrent := func(listed Record) bool { return listed.Member == own.Member && listed.Batch >= own.Batch }
@@ -154,7 +167,7 @@ func (network *Network) exchangeWithPeers(ctx context.Context, records recordLis
 			requestCount++
 			go func() {
 				received, isAnswered := network.exchangeRecords(ctx, link.transport, active.Address, records)
-				answered <- isAnswered && (dialsPeers || len(received) == 0 && network.acceptsEmptyAnswers.Load() || slices.ContainsFunc(received, isCurrent))
+				answered <- isAnswered && (dialsPeers || len(received) == 0 && acceptsEmptyAnswers || slices.ContainsFunc(received, isCurrent))
 			}()
 		}
 	}
