@@ -67,6 +67,14 @@ func TestKnownIssueReturnOfManyMembersCostsSlots(t *testing.T) {
 	requireMissedLimit(t, runOnVirtualHosts, "../../scenarios/hosts-quarter-returns.json", "max_missed_slots")
 }
 
+func TestKnownIssueHealOfHalvesCatchesUpLate(t *testing.T) {
+	requireMissedLimit(t, runOnOneHost, "../../scenarios/split-partition.json", "max_catch_up")
+}
+
+func TestKnownIssueEvidenceStormAtSitesCostsSlots(t *testing.T) {
+	requireMissedLimit(t, runOnOneHost, "../../scenarios/evidence-storm-sites.json", "default_served_share_under_honest")
+}
+
 func TestKnownIssueRequestOverloadCostsSlots(t *testing.T) {
 	requireMissedLimit(t, runOnOneHost, "../../scenarios/time-requests-load.json", "max_overload_p99", "max_missed_slots")
 }
