@@ -9,4 +9,14 @@ Found by a model testing the gateway.
 - **What remains:** if no gateway runs while all nodes prune, nothing shows that those batches were void. `gateway.KnownIssueStreamStopsWithoutAnyCopy` shows it.
 - **Test:** `gateway.ProofsOutlastCertificatesOfNodes`, `gateway.StreamResumesAfterOutageBeyondRetentionOfNodes`.
 - **Cost:** a certificate of disk for each batch, and one sync for 16. Filling a day's certificates takes 15 minutes of requests to the node.
-- **Time to resume:** a returning gateway links the pruned certificates backwards, and then replays them, each at 80 to 300 batches a second on 4 shared cores. After 4,096 batches a pending entry was final in 50 s. After a default segment of 65,536 it was not within 45 s; that would take 10 to 25 minutes, and was not run to its end.
+
+## The time to resume (open)
+
+A model traced why the stream did not resume within 45 s after a default segment of 65,536 batches. On 4 shared cores, 4,096 batches took 50 s.
+
+- **Cause:** a request yields one certificate, and a returning gateway makes about three for each batch: to link it backwards, to apply it, and to store it. A peer admits 500 requests a second from a member.
+  A query also ranks a peer with a request in progress after one that has failed, so with few holders it often asks the other returning gateway. That one tries its own node, 50 times a second.
+- **In simulated time,** without CPU or disk, two of four gateways took 10.5 s for 1,024 batches, and 2.5 s without the limit of 50. With the certificates at their nodes they waited for nothing.
+- **Why it is not fixed:** without that limit, 4,000 batches still took 12.75 s, so a segment would take 3.5 minutes. The limit also protects the node, and the ranking serves every fetch of shards.
+  A fix needs a peer route for ranges of certificates, and one sync for several void batches. That was not attempted.
+- **Test:** `gateway.KnownIssuePrunedCertificatesDelayStream`.

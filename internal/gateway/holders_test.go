@@ -245,3 +245,41 @@ func TestSupersededGatewaySignsNoShard(t *testing.T) {
 		require.Zero(c, signatureCount.Load())
 	})
 }
+
+// measureReplay returns the simulated time, which excludes CPU and disk, in which two returning gateways apply batchCount void batches.
+func measureReplay(c *cluster, batchCount uint64, isPruned bool) time.Duration {
+	c.startAndWait(c.firms...)
+	returning := c.firms[2:]
+	for _, f := range returning {
+		f.stopGateway()
+	}
+	lastBatch := c.chain.latest.GetValue() + batchCount
+	// A real node serves its latest 256 certificates from memory, which cover those that gateways have not synced.
+	require.NoError(c, c.chain.latest.WaitForValue(c.Context(), lastBatch+32))
+	for _, f := range c.firms {
+		if isPruned {
+			f.firstNodeBatch.Store(lastBatch)
+		}
+	}
+	startTime := time.Now()
+	for _, f := range returning {
+		f.startGateway()
+	}
+	for _, f := range returning {
+		c.waitUntil("the gateway has applied the missed batches", func() bool { return f.getStatus().AppliedBatch >= lastBatch })
+	}
+	return time.Since(startTime)
+}
+
+// Expected failure: peers supply one certificate for each request, at limited rates. The replay takes about 5 s, and so 11 minutes for a node's segment.
+func TestKnownIssuePrunedCertificatesDelayStream(t *testing.T) {
+	const batchCount, maxDuration = 512, 4 * period
+	t.Parallel()
+	options := clusterOptions{memberCount: 4, editParameters: func(parameters *protocol.Parameters) { parameters.EpochLength = 2 * batchCount }}
+	t.Run("pruned", func(t *testing.T) {
+		runCluster(t, options, func(c *cluster) { knownissue.RequireReproduced(c, measureReplay(c, batchCount, true) > maxDuration) })
+	})
+	t.Run("control", func(t *testing.T) {
+		runCluster(t, options, func(c *cluster) { require.LessOrEqual(c, measureReplay(c, batchCount, false), maxDuration) })
+	})
+}
