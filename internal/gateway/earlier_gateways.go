@@ -203,6 +203,10 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 	if draining != nil && (order.draining == nil || order.draining.Address != draining.Address) {
 		gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", draining.Address)
 	}
+	// The process that has abandoned it may have ended before the record expired.
+	if last := order.draining; last != nil && last.GetStartBatch() <= order.settledBatch && last.Address != own.Address && slices.Contains(records.Expired, *last) {
+		gateway.abandonGateway(*last)
+	}
 	order.draining = draining
 	if !isAbandoning && (draining != nil || len(order.predecessors) > 0 || !order.hasRefreshed) {
 		return
@@ -218,15 +222,22 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 		return held.GetStartBatch() <= order.settledBatch && held.Address != own.Address
 	}
 	for _, held := range slices.Concat(order.predecessors, slices.DeleteFunc(records.Expired, func(held peer.Record) bool { return !held.MayHaveEntries() })) {
-		coversHeld := func(other peer.Record) bool {
-			return other.Address == held.Address && other.GetStartBatch() >= held.GetStartBatch()
-		}
-		if isAbandoned(held) && !slices.ContainsFunc(order.abandoned, coversHeld) {
-			gateway.Logger.Warn("abandoning a silent earlier gateway; post again, in order, what the stream has not shown", "earlier_peer_address", held.Address)
-			order.abandoned = replaceRecord(order.abandoned, held)
+		if isAbandoned(held) {
+			gateway.abandonGateway(held)
 		}
 	}
 	order.predecessors = slices.DeleteFunc(order.predecessors, isAbandoned)
+}
+
+// abandonGateway schedules a report for held, unless a scheduled one covers it.
+func (gateway *gateway) abandonGateway(held peer.Record) {
+	coversHeld := func(other peer.Record) bool {
+		return other.Address == held.Address && other.GetStartBatch() >= held.GetStartBatch()
+	}
+	if order := gateway.order; !slices.ContainsFunc(order.abandoned, coversHeld) {
+		gateway.Logger.Warn("abandoning a silent earlier gateway; post again, in order, what the stream has not shown", "earlier_peer_address", held.Address)
+		order.abandoned = replaceRecord(order.abandoned, held)
+	}
 }
 
 // reportAbandonedGateway signs one record for an abandoned gateway, for which later data directories would otherwise wait again.

@@ -826,3 +826,27 @@ func TestLateReportReplacesNoDrainingRecordOfLaterProcess(t *testing.T) {
 		c.checkDrain(first, latest, expected)
 	})
 }
+
+func TestAbandonmentOfDrainingGatewayOutlastsEarlyRestart(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		third := second.addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		first.postBacklog("a")
+		c.startAndWait(second)
+		first.stopGateway()
+		for _, second.config.AbandonsEarlierGateways = range []bool{true, false} {
+			second.stopGateway()
+			c.startAndWait(second)
+			time.Sleep(16 * period)
+		}
+		second.postKey("second")
+		second.waitForEmptyQueue()
+		time.Sleep(4 * period)
+		second.stopGateway()
+		c.startAndWait(third)
+		third.postKey("third")
+		third.waitForEmptyQueue()
+	})
+}

@@ -28,7 +28,7 @@ type recordState struct {
 	isResuming bool
 	// unreachedSince is when the active gateway first failed to answer a resuming one, or zero.
 	unreachedSince time.Time
-	// resumedProcessID is the id that the process had while it was resuming, or 0.
+	// resumedProcessID is the id that the process had while it was resuming, or before it replaced a reported record, or 0.
 	resumedProcessID uint64
 }
 
@@ -84,6 +84,9 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 		case gateway.IsSuperseded.Load() && gateway.hasSuccessorStopped(ctx, state):
 			// It signs and leads from now on. It keeps its rank and takes no entries until it has drained, because the successor may return.
 			gateway.IsSuperseded.Store(false)
+		case !state.isResuming && records.Active.ProcessID == gateway.processID && gateway.Peers.HasReportedStop():
+			// A node that lagged has signed for a batch before the last report of this address, so no later gateway would wait for this one.
+			state.resumedProcessID, gateway.processID = gateway.processID, peer.NewProcessID(batch.Number)
 		}
 		if (!gateway.hasPublished() || !isOwnRecord) && !state.isResuming && !gateway.IsSuperseded.Load() {
 			// Another gateway may have started since this one, which must rank after each that it displaces.

@@ -405,7 +405,8 @@ func TestEvictedReportRevivesNoPredecessor(t *testing.T) {
 		services := f.exposeServices()
 		c.startAndWait(c.firms...)
 		addRecord := func(batch uint64, role peer.Role, address string) {
-			record := peer.Record{Member: f.member, Batch: batch, Role: role, ProcessID: peer.NewProcessID(1), Address: address}
+			// The lowest process id of batch 1 does not displace the record of f, which has that batch too.
+			record := peer.Record{Member: f.member, Batch: batch, Role: role, ProcessID: 1 << 24, Address: address}
 			record.Signature = keys.Keys[3].SignIdentity(protocol.GatewayRecord.BuildMessage(keys.Verifier.NetworkID, batch, record.ComputeDigest()))
 			require.NoError(c, services.Load().Peers.AddRecord(record))
 		}

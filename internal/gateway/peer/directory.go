@@ -165,7 +165,8 @@ func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecord
 			held.secondaries = slices.DeleteFunc(secondaries, func(secondary *verifiedRecord) bool { return secondary == evicted })
 		}
 		return held.prunePredecessors(true), slices.Contains(held.secondaries, added)
-	case added.supersedesRecord(held.active):
+	// A node that restarts can sign two records for one batch. All gateways must prefer the same, so that the other one's process signs again.
+	case added.supersedesRecord(held.active) || compareRecords(added, held.active) == 0 && added.ProcessID > held.active.ProcessID:
 		hasMoved := held.active != nil && held.active.Address != added.Address
 		if hasMoved {
 			held.predecessors = insertRecord(held.predecessors, held.active)

@@ -37,6 +37,14 @@ func (network *Network) HasReported(earlier Record) bool {
 	return err == nil && network.directory.findRecords(network.options.Member).hasReported(resolved)
 }
 
+// HasReportedStop reports whether peers take the gateway of the active record for stopped or superseded, although no later one is active.
+func (network *Network) HasReportedStop() bool {
+	held := network.directory.findRecords(network.options.Member)
+	return held.active != nil && (held.hasReported(held.active) || slices.ContainsFunc(held.secondaries, func(report *verifiedRecord) bool {
+		return report.Address == held.active.Address && report.Role == RoleAwaiting && !report.HasTLSKey() && report.supersedesRecord(held.active)
+	}))
+}
+
 // AddRecord verifies a record of an earlier process, and keeps it unless a newer one is known.
 func (network *Network) AddRecord(record Record) error { return network.directory.addRecord(record) }
 
