@@ -28,6 +28,7 @@ type testMember struct {
 	logs         [2]signer.File
 	marker       signertest.Marker
 	minSetNumber uint32
+	selectKeys   func(*protocol.Verifier) bool
 	signer       *signer.Signer
 	engine       *consensus.Engine
 	now          consensus.Instant
@@ -69,7 +70,7 @@ func (m *testMember) restartProcess() {
 	m.signer, err = signer.Open(m.network.Verifier.NetworkID, m.network.Keys[0], m.logs, options)
 	require.NoError(m.t, err)
 	m.engine = consensus.New(consensus.Config{
-		Genesis: m.network.Verifier, Trust: m.trust, Signer: m.signer, Random: rand.New(rand.NewPCG(uint64(m.now.Monotonic), 0)),
+		Genesis: m.network.Verifier, Trust: m.trust, SelectKeys: m.selectKeys, Signer: m.signer, Random: rand.New(rand.NewPCG(uint64(m.now.Monotonic), 0)),
 	}, m.now)
 	for id := range protocol.MemberID(4) {
 		m.engine.HandleLinkState(m.now, id+1, 1)
@@ -341,4 +342,37 @@ func TestRecoverNeedsWitnessesOfItsHighestBallot(t *testing.T) {
 	deliverReply(1, protocol.Reservation{Ballot: m.ballot, RivalBallot: rivalBallot})
 	m.runFor(time.Second)
 	require.NotEmpty(t, m.signed)
+}
+
+// Fencing requests of a machine without the current keys carry no ballot, so the same rounds stay reserved for the member's first machine.
+func TestRecoverWithoutKeysNeedsWitnessesOnceItHasKeys(t *testing.T) {
+	for _, isAtHandover := range []bool{true, false} {
+		network := testnet.New(4, 1, parameters)
+		epoch, _ := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+		m, firstKeyedSetNumber := startWithLostLog(t, network), uint32(1)
+		m.selectKeys = func(verifier *protocol.Verifier) bool { return verifier.MemberSet.Number >= firstKeyedSetNumber }
+		m.acceptRisk()
+		m.restartProcess()
+		require.Zero(t, m.ballot)
+		for id := range protocol.MemberID(3) {
+			reply := &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: true, IsFencing: true, Reservation: protocol.Reservation{LastRound: unlimitedReservation.LastRound}}
+			m.engine.HandleMessage(m.now, id+1, &wire.Message{Progress: wire.Progress{Round: 1}, Body: reply})
+		}
+		m.runFor(time.Second)
+		m.deliverChain(buildChain(epoch, 1, 3))
+		if isAtHandover {
+			m.learnHandover()
+			m.deliverChain(buildChain(epoch, 4, 4))
+			require.EqualValues(t, 1, m.engine.GetStatus().SetNumber)
+		} else {
+			firstKeyedSetNumber = 0
+			m.engine.SetCandidates(m.now, nil)
+		}
+		m.reportLinkPaths().runFor(3 * time.Second)
+		require.Empty(t, m.signed, "isAtHandover=%t", isAtHandover)
+		require.Positive(t, m.ballot, "isAtHandover=%t", isAtHandover)
+		m.deliverReplies(true, 1, 2)
+		m.runFor(3 * time.Second)
+		require.NotEmpty(t, m.signed, "isAtHandover=%t", isAtHandover)
+	}
 }

@@ -353,7 +353,9 @@ func (r *Recovery) FollowHandover(handover *protocol.Header) {
 	}
 	r.reserving.awaitedRound, r.reserving.lastHurriedRound = 0, 0
 	r.fence.FollowHandover(handover, startUnixMillis)
-	if r.SetSignerWindow(r.signerWindow); !r.fence.HasHorizon() {
+	// Requests without the current keys carry no ballot, and so have ended no rival's reservations. Only an accepted risk lets such a log keep its own.
+	lacksBallot := r.log.IsRiskAccepted() && r.firstBallot == 0
+	if r.SetSignerWindow(r.signerWindow); !r.fence.HasHorizon() || lacksBallot {
 		r.StartRecovery()
 	}
 }
