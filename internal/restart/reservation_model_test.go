@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 )
@@ -17,7 +18,8 @@ import (
 // and handles any log's query or fencing request with any ballot, in any order. A log may count any reply that it was ever sent, and a faulty peer sends the best.
 //
 // Peers do not interact. So the search finds the combinations of replies that one honest peer can send, and then gives each combination to any number of peers.
-// It assumes that a restarted peer is at least in the round of its latest vote, and covers one member set.
+// It assumes that a restarted peer is at least in the round of its latest vote.
+// After a handover, the first log has carried its ballot and reservation from the previous member set, and no honest peer knows that ballot.
 
 const maxModelBallot = 3
 
@@ -54,24 +56,45 @@ type reservingPeer struct {
 type reservationSearch struct {
 	state    *safety.State
 	mutation string
-	round    uint64
-	ballots  [2]uint64
+	// firstRound is that of the member set.
+	firstRound, round uint64
+	// ballots and riskBallot are arguments of convertBallot.
+	ballots [2]uint64
 	// riskBallot is that of a log with an accepted risk, or 0.
 	riskBallot uint64
 	// usable caches isUsable.
 	usable map[[2]Reply]bool
 }
 
+// convertBallot maps 0 to maxModelBallot to ascending ballots. After a handover, only the highest is one of the current member set.
+func (c *reservationSearch) convertBallot(ballot uint64) uint64 {
+	if setNumber := c.state.Verifier.MemberSet.Number; setNumber > 0 && ballot > 0 {
+		return ComputeMinBallot(setNumber) - maxModelBallot + ballot
+	}
+	return ballot
+}
+
+// isCarried reports whether the log with index is confirmed, and needs no witnesses of the current member set.
+func (c *reservationSearch) isCarried(index int) bool {
+	return c.ballots[index] == 0 || index == 0 && c.state.Verifier.MemberSet.Number > 0
+}
+
 // buildBestReply returns the reply that helps a log with ballot most.
 func (c *reservationSearch) buildBestReply(ballot uint64) Reply {
-	return Reply{Round: 1, IsWitness: true, Reservation: protocol.Reservation{Ballot: ballot, LastRound: c.round}}
+	return Reply{Round: c.firstRound, IsWitness: true, Reservation: protocol.Reservation{Ballot: c.convertBallot(ballot), LastRound: c.round}}
 }
 
 // maySign reports whether a log may sign a skip vote, which has the weakest condition. Each reply is that of another member, and zero ones are missing.
-func (c *reservationSearch) maySign(ballot uint64, witnesses, reservations []Reply) bool {
-	isAtRisk := c.isAtRisk(ballot)
-	fence, position := NewFence(c.state, &fakeLog{hasMarker: ballot == 0 || isAtRisk, isAtRisk: isAtRisk}, 0), signer.Position{Round: c.round}
-	if c.state.Round = 1; ballot != 0 {
+func (c *reservationSearch) maySign(logIndex int, witnesses, reservations []Reply) bool {
+	ballot, isAtRisk := c.convertBallot(c.ballots[logIndex]), c.isAtRisk(c.ballots[logIndex])
+	fence := NewFence(c.state, &fakeLog{hasMarker: c.isCarried(logIndex) || isAtRisk, isAtRisk: isAtRisk}, 0)
+	position := signer.Position{SetNumber: fence.setNumber, Round: c.round}
+	if c.state.Round = c.firstRound; c.isCarried(logIndex) {
+		fence.reservations.ballot = ballot
+		if fence.setNumber > 0 {
+			fence.reservations.lastRound = ComputeLastReservedRound(c.state.Trust, fence.setNumber, signer.Position{})
+		}
+	} else {
 		for index, reply := range witnesses {
 			if reply != (Reply{}) {
 				reply.LastRound, c.state.Round = 0, max(c.state.Round, reply.Round)
@@ -102,8 +125,8 @@ func (c *reservationSearch) isAtRisk(ballot uint64) bool {
 }
 
 // isUsable reports whether a log that needs reply may sign, if all other replies are the best.
-func (c *reservationSearch) isUsable(ballot uint64, reply Reply, isWitness bool) bool {
-	key := [2]Reply{reply, {Round: ballot, IsWitness: isWitness}}
+func (c *reservationSearch) isUsable(logIndex int, reply Reply, isWitness bool) bool {
+	ballot, key := c.ballots[logIndex], [2]Reply{reply, {Round: uint64(logIndex), IsWitness: isWitness}}
 	if _, isCached := c.usable[key]; !isCached {
 		var witnesses, reservations []Reply
 		for range c.state.Verifier.QuorumSize {
@@ -114,18 +137,19 @@ func (c *reservationSearch) isUsable(ballot uint64, reply Reply, isWitness bool)
 		} else {
 			reservations[0] = reply
 		}
-		c.usable[key] = c.maySign(ballot, witnesses, reservations)
+		c.usable[key] = c.maySign(logIndex, witnesses, reservations)
 	}
 	return c.usable[key]
 }
 
 func (c *reservationSearch) computeLastRound(votedRound uint64) uint64 {
-	return ComputeLastReservedRound(c.state.Trust, 0, signer.Position{Round: votedRound})
+	setNumber := c.state.Verifier.MemberSet.Number
+	return ComputeLastReservedRound(c.state.Trust, setNumber, signer.Position{SetNumber: setNumber, Round: votedRound})
 }
 
 // handleRequest returns the reply of peer to a query, or to a fencing request if ballot is not 0.
 func (c *reservationSearch) handleRequest(peer *reservingPeer, logNonce, ballot uint64) Reply {
-	outcome := Presentation{LogNonce: logNonce, Kind: GetRequestKind(ballot != 0), Ballot: ballot}.ComputeOutcome(signer.RecordUnknown, peer.ballots)
+	outcome := Presentation{LogNonce: logNonce, Kind: GetRequestKind(ballot != 0), Ballot: c.convertBallot(ballot)}.ComputeOutcome(signer.RecordUnknown, peer.ballots)
 	registrar := NewRegistrar(nil)
 	entry := registrar.getRegistration(0)
 	entry.ballots, entry.reservedRounds = outcome.Ballots, peer.reservedRounds
@@ -157,9 +181,9 @@ func (c *reservationSearch) listPeerReplies() (examples []usableReplies, stateCo
 			isListed[class], examples = true, append(examples, next.replies)
 		}
 	}
-	for visit(node{reservingPeer: reservingPeer{votedRound: 1}}); stateCount < len(nodes); stateCount++ {
+	for visit(node{reservingPeer: reservingPeer{votedRound: c.firstRound}}); stateCount < len(nodes); stateCount++ {
 		current := nodes[stateCount]
-		if next := current; next.votedRound < getMaxVotedRound() {
+		if next := current; next.votedRound+1 < c.firstRound+getMaxVotedRound() {
 			next.votedRound++
 			visit(next)
 		}
@@ -173,10 +197,10 @@ func (c *reservationSearch) listPeerReplies() (examples []usableReplies, stateCo
 			for ballot := range uint64(maxModelBallot + 1) {
 				next := current
 				reply := c.handleRequest(&next.reservingPeer, logNonce, ballot)
-				if index < len(c.ballots) && reply.IsWitness && c.isUsable(c.ballots[index], reply, true) {
+				if index < len(c.ballots) && reply.IsWitness && c.isUsable(index, reply, true) {
 					next.replies[index].witness = reply
 				}
-				if index < len(c.ballots) && c.isUsable(c.ballots[index], reply, false) {
+				if index < len(c.ballots) && c.isUsable(index, reply, false) {
 					next.replies[index].reservation = reply
 				}
 				visit(next)
@@ -196,12 +220,12 @@ func (c *reservationSearch) extendPeers(peers, examples []usableReplies) bool {
 		}
 		return false
 	}
-	for index, ballot := range c.ballots {
+	for index := range c.ballots {
 		var witnesses, reservations []Reply
 		for _, peer := range peers {
 			witnesses, reservations = append(witnesses, peer[index].witness), append(reservations, peer[index].reservation)
 		}
-		if !c.maySign(ballot, witnesses, reservations) {
+		if !c.maySign(index, witnesses, reservations) {
 			return false
 		}
 	}
@@ -210,13 +234,26 @@ func (c *reservationSearch) extendPeers(peers, examples []usableReplies) bool {
 
 // findSharedRound describes a round in which two logs may sign, or returns "". If isAtRisk, the log with the higher ballot has an accepted risk,
 // so that its member counts among the faulty ones. The search then omits the skip votes that complete a certificate.
-func findSharedRound(memberCount int, mutation string, isAtRisk bool) (counterexample string, stateCount int) {
+func findSharedRound(memberCount int, mutation string, isAtRisk, isAfterHandover bool) (counterexample string, stateCount int) {
 	state := newGenesisFence(memberCount, new(fakeLog)).state
+	if isAfterHandover {
+		network := testnet.New(memberCount, 1, state.Verifier.MemberSet.Parameters)
+		certificates, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+		state.Trust, state.Verifier, state.Round = next.Trust, next.Verifier, certificates[len(certificates)-1].Header.Round+1
+	}
+	firstRound := state.Round
 	faultyCount := 2*state.Verifier.QuorumSize - memberCount - 1 + countFlag(mutation == mutationFurtherFaultyPeer) - countFlag(isAtRisk)
 	for round := range getMaxVotedRound() + CountReservedRounds(memberCount) + 1 {
 		for first := range uint64(maxModelBallot + 1) {
-			for second := max(first+uint64(countFlag(isAtRisk)), 1); second <= maxModelBallot; second++ {
-				c := &reservationSearch{state: state, mutation: mutation, round: round + 1, ballots: [2]uint64{first, second}, usable: make(map[[2]Reply]bool)}
+			minSecond := max(first+uint64(countFlag(isAtRisk)), 1)
+			if isAfterHandover && first == maxModelBallot {
+				continue
+			} else if isAfterHandover {
+				// A compromised node can request any ballot. A remote signer with an accepted risk trusts its node.
+				minSecond = max(1, maxModelBallot*uint64(countFlag(isAtRisk)))
+			}
+			for second := minSecond; second <= maxModelBallot; second++ {
+				c := &reservationSearch{state: state, mutation: mutation, firstRound: firstRound, round: firstRound + round, ballots: [2]uint64{first, second}, usable: make(map[[2]Reply]bool)}
 				c.riskBallot = second * uint64(countFlag(isAtRisk))
 				faulty := make([]usableReplies, faultyCount)
 				for peer := range faulty {
@@ -275,9 +312,11 @@ func TestModelReservesNoRoundForTwoLogs(t *testing.T) {
 	}
 	for _, memberCount := range memberCounts {
 		for _, isAtRisk := range []bool{false, true} {
-			counterexample, stateCount := findSharedRound(memberCount, "", isAtRisk)
-			require.Empty(t, counterexample, "isAtRisk=%t", isAtRisk)
-			t.Logf("memberCount=%d isAtRisk=%t stateCount=%d", memberCount, isAtRisk, stateCount)
+			for _, isAfterHandover := range []bool{false, true} {
+				counterexample, stateCount := findSharedRound(memberCount, "", isAtRisk, isAfterHandover)
+				require.Empty(t, counterexample, "isAtRisk=%t isAfterHandover=%t", isAtRisk, isAfterHandover)
+				t.Logf("memberCount=%d isAtRisk=%t isAfterHandover=%t stateCount=%d", memberCount, isAtRisk, isAfterHandover, stateCount)
+			}
 		}
 	}
 }
@@ -286,8 +325,10 @@ func TestModelFindsSharedRoundWithoutEachRule(t *testing.T) {
 	t.Parallel()
 	for _, mutation := range []string{mutationNoRivalRound, mutationNoRivalBallot, mutationVolatileBallots, mutationNoEarlierRounds, mutationFurtherFaultyPeer} {
 		for _, isAtRisk := range []bool{false, true} {
-			counterexample, _ := findSharedRound(4, mutation, isAtRisk)
-			require.NotEmpty(t, counterexample, "mutation=%q isAtRisk=%t", mutation, isAtRisk)
+			for _, isAfterHandover := range []bool{false, true} {
+				counterexample, _ := findSharedRound(4, mutation, isAtRisk, isAfterHandover)
+				require.NotEmpty(t, counterexample, "mutation=%q isAtRisk=%t isAfterHandover=%t", mutation, isAtRisk, isAfterHandover)
+			}
 		}
 	}
 }

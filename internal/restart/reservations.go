@@ -1,7 +1,6 @@
 package restart
 
 import (
-	"cmp"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
@@ -57,6 +56,11 @@ func ComputeLastReservedRound(trust *protocol.TrustStore, setNumber uint32, vote
 
 func computeBallotRound(position signer.Position) uint64 {
 	return uint64(position.SetNumber)*ballotRoundsPerSet + position.Round
+}
+
+// ComputeMinBallot returns the lowest ballot that witnesses of member set setNumber can give a log.
+func ComputeMinBallot(setNumber uint32) uint64 {
+	return max(1, computeBallotRound(signer.Position{SetNumber: setNumber})<<ballotShift)
 }
 
 // IsBallotPlausible reports whether a member at position may accept ballot.
@@ -229,7 +233,12 @@ func (f *Fence) DropWitnessesBelow(ballot uint64) {
 func (f *Fence) TakeWitnessedHorizon() signer.Position {
 	f.TakeHorizon()
 	if f.GetLogState() != LogConfirmed {
-		f.reservations.setBallot(cmp.Or(selectHighest(f.TakeRivalHorizon(), f.GetWitnessThreshold()), signer.NoBallot))
+		ballot := selectHighest(f.TakeRivalHorizon(), f.GetWitnessThreshold())
+		if ballot < ComputeMinBallot(f.setNumber) {
+			// A remote signer's node chooses the ballot, and the witnesses may lack a rival's higher one from an earlier member set.
+			ballot = signer.NoBallot
+		}
+		f.reservations.setBallot(ballot)
 	}
 	f.log.SetBallot(f.reservations.ballot, *f.GetHorizon())
 	return *f.GetHorizon()

@@ -154,3 +154,24 @@ func TestConfirmationCountsUnlessItsSetHadRetired(t *testing.T) {
 		require.Equal(t, expected, f.GetLogState(), "delay=%s", delay)
 	}
 }
+
+// Nobody lies, and the joiners have no ballot of the first signer. The second signer's compromised node requests a lower one from them.
+func TestSignerTakesNoBallotOfEarlierSet(t *testing.T) {
+	const firstBallot = 2
+	for secondBallot, isSecondSigning := range map[uint64]bool{firstBallot - 1: false, restart.ComputeMinBallot(1): true} {
+		c := newMemberChange(t, 4, testnet.Edit{Leaving: idList{1, 2, 3}, JoinCount: 3}, 0)
+		first, second := c.startMachine(false), c.startMachine(false)
+		first.addReservations(false, protocol.Reservation{Ballot: firstBallot, LastRound: 100}, 1, 2, 3)
+		c.followHandover(first)
+		c.followHandover(second)
+		second.addReservations(false, protocol.Reservation{Ballot: secondBallot, LastRound: 100}, 4, 5, 6)
+		first.addReservations(true, protocol.Reservation{RivalBallot: secondBallot, LastRound: 100}, 4, 5, 6)
+		for range restart.CountReservedRounds(4) + 1 {
+			skip := c.after.SignStatement(first.buildAsked(protocol.TypeSkip, nil).Statement, 1, 2, 3)
+			for _, f := range []*fixture{first, second} {
+				require.NoError(t, f.AddChain(&wire.Chain{Certificates: []wire.Certificate{{SignedStatement: *skip}}}))
+			}
+		}
+		require.Equal(t, [2]bool{!isSecondSigning, isSecondSigning}, [2]bool{first.signSkipVote() == nil, second.signSkipVote() == nil}, "secondBallot=%d", secondBallot)
+	}
+}

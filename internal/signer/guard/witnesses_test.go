@@ -29,7 +29,8 @@ func (f *fixture) takeSnapshot() (restore func()) {
 func (f *fixture) buildReport(member protocol.MemberID, round uint64) *protocol.RoundReport {
 	report := &protocol.RoundReport{
 		MemberSetHash: f.state.Verifier.MemberSetHash, Member: member, Requester: f.self, Nonce: f.restart.probe.Nonce, Round: round,
-		LogNonce: f.log.GetLogNonce(), Record: f.presentNonce(restart.KindRequest, member), IsFencing: true, Reservation: protocol.Reservation{Ballot: 1, LastRound: math.MaxUint32},
+		LogNonce: f.log.GetLogNonce(), Record: f.presentNonce(restart.KindRequest, member), IsFencing: true,
+		Reservation: protocol.Reservation{Ballot: restart.ComputeMinBallot(f.state.Verifier.MemberSet.Number), LastRound: math.MaxUint32},
 	}
 	report.Signature = f.network.Keys[member].SignIdentity(report.BuildMessage(f.state.Verifier.NetworkID))
 	return report
