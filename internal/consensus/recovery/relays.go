@@ -34,6 +34,11 @@ type relaying struct {
 	forwarding admission.Pacer
 }
 
+// hasDirectReservation reports whether peer has reserved the current round on its link.
+func (r *Recovery) hasDirectReservation(peer *local.Peer) bool {
+	return r.peers.GetState(peer).directLastRound >= r.member.Round
+}
+
 // requestRelays asks for the reservations that have not come directly: during a lapse, and for as long as relays supply some.
 func (r *Recovery) requestRelays() {
 	m, own := r.member, &r.relaying
@@ -43,14 +48,13 @@ func (r *Recovery) requestRelays() {
 	}
 	own.requestedAt, own.nextRequestAt = m.Now.Monotonic, m.ScheduleAfter(relayRequestInterval)
 	request := &wire.ReservationRelay{Requester: m.Self.ID, LogNonce: r.getLogNonce()}
-	isDirect := func(peer *local.Peer) bool { return r.peers.GetState(peer).directLastRound >= m.Round }
 	for _, peer := range m.Others {
-		if !isDirect(peer) {
+		if !r.hasDirectReservation(peer) {
 			request.Targets = append(request.Targets, peer.ID)
 		}
 	}
 	if len(request.Targets) > 0 {
-		m.SendStream(request, m.SamplePeers(relayCount, func(peer *local.Peer) bool { return peer.IsMember() && isDirect(peer) })...)
+		m.SendStream(request, m.SamplePeers(relayCount, func(peer *local.Peer) bool { return peer.IsMember() && r.hasDirectReservation(peer) })...)
 	}
 }
 
@@ -68,7 +72,10 @@ func (r *Recovery) HandleRelayRequest(sender *local.Peer, request *wire.Reservat
 			_, isListed := slices.BinarySearch(request.Targets, peer.ID)
 			return isListed && peer != sender
 		}
-		m.SendStream(&wire.ReservationRelay{Requester: sender.ID, LogNonce: request.LogNonce}, m.SamplePeers(maxRelayTargetCount, isTarget)...)
+		// The request also lists each silent member, so those that reserve rounds for this one go first.
+		targets := m.SamplePeers(maxRelayTargetCount, func(peer *local.Peer) bool { return isTarget(peer) && r.hasDirectReservation(peer) })
+		targets = append(targets, m.SamplePeers(maxRelayTargetCount-len(targets), func(peer *local.Peer) bool { return isTarget(peer) && !r.hasDirectReservation(peer) })...)
+		m.SendStream(&wire.ReservationRelay{Requester: sender.ID, LogNonce: request.LogNonce}, targets...)
 	}
 }
 

@@ -44,6 +44,22 @@ func breakRouteInBareQuorum(t *testing.T, memberCount int, isEndRestarted bool) 
 	return route
 }
 
+// breakRouteBesideSilentMembers keeps the links of the members outside the quorum. They send only renewals, and none to a member for which isSilentTo is true.
+func breakRouteBesideSilentMembers(t *testing.T, memberCount int, isSilentTo func(brokenRoute, protocol.MemberID) bool) brokenRoute {
+	s := startHealthyCluster(t, 1, memberCount)
+	coordinator := s.getCoordinator()
+	others := s.listMembers(func(m *member) bool { return m != coordinator })
+	route := brokenRoute{Simulation: s, ends: others[:2], liars: others[s.oracle.quorumSize-1:]}
+	s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+		return min(from, to) == route.ends[0].id && max(from, to) == route.ends[1].id
+	}})
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		_, isRenewal := message.Body.(*wire.ReservationRenewal)
+		return slices.Contains(route.liars, s.members[from]) && (!isRenewal || isSilentTo(route, to))
+	}})
+	return route
+}
+
 func (s brokenRoute) repeatAttack(interval time.Duration, sendRequests func()) {
 	sendRequests()
 	s.schedule(interval, func() { s.repeatAttack(interval, sendRequests) })
@@ -116,4 +132,24 @@ func TestKnownIssueRestartStallsBareQuorumWithBrokenRoute(t *testing.T) {
 	knownissue.RequireReproduced(t, s.countMissedSlots(t, 40) == 40)
 	s.repairRoute()
 	requireResumption(t, s.ends...)
+}
+
+// The members outside the quorum keep their links, and send nothing. The ends lack their reservations too, and so name them to the relays.
+func TestSilentMembersStarveNoRelay(t *testing.T) {
+	t.Parallel()
+	s := breakRouteBesideSilentMembers(t, 61, func(brokenRoute, protocol.MemberID) bool { return true })
+	require.Zero(t, s.countMissedSlots(t, 60), s.describeMembers())
+}
+
+// Expected failure: the liars reserve rounds for the relays, which then cannot tell them from the other end. TestSilentMembersStarveNoRelay is the control.
+func TestKnownIssueSelectiveLiarsStarveRelays(t *testing.T) {
+	t.Parallel()
+	s := breakRouteBesideSilentMembers(t, 61, func(route brokenRoute, to protocol.MemberID) bool {
+		return to == route.ends[0].id || to == route.ends[1].id
+	})
+	missedCount := uint64(0)
+	for attempt := 0; attempt < 6 && missedCount == 0; attempt++ {
+		missedCount = s.countMissedSlots(t, 40)
+	}
+	knownissue.RequireReproduced(t, missedCount > 0)
 }
