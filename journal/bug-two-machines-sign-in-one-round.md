@@ -48,7 +48,7 @@ One remains: those reservations may never arrive, as when a remote signer's node
 A liar and the joiner would give the same replies if another machine had obtained witnesses in the gap. Tolerating a gap of some rounds would instead stall a member that rebooted in them.
 The leavers could vouch for it after the handover, but only with retired keys, which was not built.
 
-**Tests.** `restart.ModelReservesNoRoundForTwoLogs` searches three logs, all orders of requests and restarts of peers, and finds each of its five mutations. It covers one member set.
+**Tests.** `restart.ModelReservesNoRoundForTwoLogs` searches three logs, all orders of requests and restarts of peers, and finds each of its five mutations. It covers one member set, and [a ballot from the previous one](bug-signer-takes-ballot-of-earlier-set.md).
 `sim.FirstMachineStopsBehindPartition` forks without the reservations or without the ballots. Also `sim.SecondMachineWaitsForRoundsOfFirst`, `restart.RevokedMatchReservesNoRoundOfSecondMachine`,
 `guard.GuardSignsOnlyInReservedRounds` and `guard.HandoverKeepsConfirmationOnlyIfItsRoundIsReserved`. The simulator no longer excuses a conflict between two processes of one member.
 
