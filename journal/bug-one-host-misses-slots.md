@@ -9,7 +9,7 @@ Found by models that ran the scenarios at full size. Each test runs its scenario
 | 100,000 time requests a second | 6 of 30 slots missed, and refusals after 12 s | The clients and the nodes share the cores. [Early refusal](request-overload.md) kept every slot in other runs. | `KnownIssueRequestOverloadCostsSlots` |
 | an evidence flood | the p99 more than doubled in one of three runs, and 8 slots were missed on a busy host | [Pacing](evidence-after-voting.md) reduced it. | `KnownIssueEvidenceFloodDoublesWait` |
 | two halves are joined again | the last member was current after up to 3.7 s | [The heal fills all cores](#the-heal-of-a-partition). | `KnownIssueHealOfHalvesCatchesUpLate` |
-| an evidence storm with lying collectors at six sites | 63 to 73% served under honest coordinators | [Not traced](#lying-collectors-at-six-sites). | `KnownIssueEvidenceStormAtSitesCostsSlots` |
+| an evidence storm with lying collectors at six sites | 50 to 70% served | [Not traced](#lying-collectors-at-six-sites). | `KnownIssueEvidenceStormAtSitesCostsSlots` |
 
 With 12 members, the first two kept their limits in three runs each.
 
@@ -49,7 +49,7 @@ With 60 members, beside another cluster, it took 0.27 s. No fix was attempted, b
 
 ## Lying collectors at six sites
 
-Three runs of `evidence-storm-sites` at 26c1d5de proved every liar within 2.8 s and broke no promise, but served 70, 63 and 73% of the judged slots under honest coordinators. With 60 members, one run served all.
+Three runs of `evidence-storm-sites` at 26c1d5de proved every liar within 2.8 s and broke no promise, but served 70, 63 and 50% of the judged slots, and 97, 63 and 73% of those under honest coordinators. With 60 members, one run served all.
 In the last two, slots were late for 7 to 15 s after the heal. In the third, the host then had 15 to 37% of idle time and a run queue of up to 474. That fits the cores being shared.
 In the third run, slots were also late by up to 2.6 s before the partition, with half of the host idle, so the cores do not explain everything.
 A site without an honest collector would look like that, but the collectors of that run were not checked.

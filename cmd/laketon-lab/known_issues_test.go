@@ -72,7 +72,7 @@ func TestKnownIssueHealOfHalvesCatchesUpLate(t *testing.T) {
 }
 
 func TestKnownIssueEvidenceStormAtSitesCostsSlots(t *testing.T) {
-	requireMissedLimit(t, runOnOneHost, "../../scenarios/evidence-storm-sites.json", "default_served_share_under_honest")
+	requireMissedLimit(t, runOnOneHost, "../../scenarios/evidence-storm-sites.json", "default_served_share")
 }
 
 func TestKnownIssueRequestOverloadCostsSlots(t *testing.T) {
