@@ -19,4 +19,4 @@ A model traced why the stream did not resume within 45 s after a default segment
 - **In simulated time,** without CPU or disk, two of four gateways took 10.5 s for 1,024 batches, and 2.5 s without the limit of 50. With the certificates at their nodes they waited for nothing.
 - **Why it is not fixed:** without that limit, 4,000 batches still took 12.75 s, so a segment would take 3.5 minutes. The limit also protects the node, and the ranking serves every fetch of shards.
   A fix needs a peer route for ranges of certificates, and one sync for several void batches. That was not attempted.
-- **Test:** `gateway.KnownIssuePrunedCertificatesDelayStream`.
+- **Test:** `gateway.KnownIssuePrunedCertificatesDelayStream`. It relies on the 8 requests in each round trip. Its first form relied on the limit of 50, and missed the bug in one schedule of about 20.

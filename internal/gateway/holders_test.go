@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
@@ -248,6 +249,15 @@ func TestSupersededGatewaySignsNoShard(t *testing.T) {
 
 // measureReplay returns the simulated time, which excludes CPU and disk, in which two returning gateways apply batchCount void batches.
 func measureReplay(c *cluster, batchCount uint64, isPruned bool) time.Duration {
+	const roundTrip = 80 * time.Millisecond
+	for _, f := range c.firms {
+		f.wrapRoute(peer.GetCertificate, func(ctx context.Context, request *peer.Request, handler peer.Handler) ([]byte, error) {
+			if request.Sender != f.member {
+				channels.WaitForDelay(ctx, roundTrip)
+			}
+			return handler(ctx, request)
+		})
+	}
 	c.startAndWait(c.firms...)
 	returning := c.firms[2:]
 	for _, f := range returning {
@@ -271,9 +281,9 @@ func measureReplay(c *cluster, batchCount uint64, isPruned bool) time.Duration {
 	return time.Since(startTime)
 }
 
-// Expected failure: peers supply one certificate for each request, at limited rates. The replay takes about 5 s, and so 11 minutes for a node's segment.
+// Expected failure: a gateway gets at most 8 certificates in a round trip, first to link them and then to apply them. That takes over 2 s here.
 func TestKnownIssuePrunedCertificatesDelayStream(t *testing.T) {
-	const batchCount, maxDuration = 512, 4 * period
+	const batchCount, maxDuration = 128, 2 * period
 	t.Parallel()
 	options := clusterOptions{memberCount: 4, editParameters: func(parameters *protocol.Parameters) { parameters.EpochLength = 2 * batchCount }}
 	t.Run("pruned", func(t *testing.T) {
