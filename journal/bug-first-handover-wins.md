@@ -29,8 +29,7 @@ An earlier note rejected the second rule, because `f` liars and one misled node 
 A port now answers a query for one handover's certificate without a rate limit: about 600 bytes, and no lock of the manager. The node compares each port whose pages it lacks by a binary search.
 A contradicting certificate ends the start, and one that it lacks holds the start until a page gets through. That also covers the pages after the first 10 s.
 A further model showed on real processes that one liar could then hold a start for good, with a real certificate, if the honest members had moved: they can offer their addresses only to an open port.
-So after 10 s the node asks every member, and waits on only if over `f` of them, or most of its bootstrap addresses, have shown one (`node.LiarThatWithholdsHandoverDoesNotPreventStart`, `members.OnlyOverAThirdOrMostBootstrapAddressesHoldStart`).
-A flood can therefore still hide a handover from a node that reaches at most `f` honest ports, if the forgers withhold theirs until it links (`node.KnownIssueFloodHidesHandoverOfFewPorts`). Starting with the shown certificate pinned, like that of `member.set`, has not been tried.
+The node therefore started after 10 s unless over `f` members or most bootstrap addresses had shown one, which left [a wrong answer](bug-flood-hides-handover-of-few-ports.md).
 One slow port also paced every source's pages, and its search had no timeout: 44 s for 768 handovers. Each source now has its own pace, and a search ends after 10 s or one timeout (`members.SlowSourceDelaysNoOther`).
 A deadline that any new handover extended let one liar hold a start for 10 s each, and one that only a majority extended ended a long fetch from one honest port in a retired set. A full page now extends it too, so a liar gains 10 s for 64 real handovers (`members.MinorityExtendsFetchOnlyWithFullPage`).
 The first version also took a certificate that `member.set` refutes for a conflict, or completed it from a stored set (`members.RefusedCertificateNeitherConflictsNorIsAwaited`).
@@ -39,8 +38,8 @@ On four real processes whose ports each got up to 500 queries a second from the 
 The cost: those starts took 6 to 37 s, and a node that has missed a handover has no API until it holds all of them.
 
 **A start, takeover or handover forgot the dispute,** so the node served the forgery until its links had compared again, and for good if it had none.
-The dispute is now stored in `handovers.disputed`, and ends only when over `f` members of the latest set agree, or a standby's undisputed holder does. An agreeing digest therefore gets a reply too.
-A model then found that such a node still served the forgery at `/v1/handovers`, which it now refuses. A failed write of the file is logged, and not repeated.
+The dispute is now stored in `handovers.disputed`, and ends only when [enough members](bug-misled-member-ends-dispute.md) of the latest set agree, or a standby's undisputed holder does. An agreeing digest therefore gets a reply too.
+A model then found that such a node still served the forgery at `/v1/handovers`, which it now refuses. A failed write of the file is [repeated](bug-dispute-write-not-repeated.md).
 Tests: `members.OnlyConfirmationResolvesDispute`, `node.NodeWithForgedHandoverToAuthenticSetServesNoCertificate`, `node.PeersResolveStoredDispute`.
 
 **Rejected (reasoned, not built).**

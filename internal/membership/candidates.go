@@ -148,3 +148,20 @@ func (m *Manager) ListCandidates() []consensus.Candidate {
 	}
 	return candidates
 }
+
+// BuildNextSets returns, by hash, the successors of retired that the requests of this node's candidates or of named produce. It verifies no signature.
+func (m *Manager) BuildNextSets(retired *protocol.Verifier, named []*wire.NamedSet) map[protocol.Hash]*protocol.MemberSet {
+	sets := make(map[protocol.Hash]*protocol.MemberSet)
+	addSet := func(requests *wire.SetRequests) {
+		if set, err := buildNextSet(retired, requests); err == nil {
+			sets[set.ComputeHash()] = set
+		}
+	}
+	for _, held := range m.candidates {
+		addSet(&held.requests)
+	}
+	for _, set := range named {
+		addSet(&set.Requests)
+	}
+	return sets
+}

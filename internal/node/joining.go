@@ -53,7 +53,7 @@ func (n *node) awaitAdmission(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := fetchHandovers(ctx, service); err != nil {
+	if err := n.fetchHandovers(ctx, service); err != nil {
 		return err
 	}
 	n.hasAwaitedAdmission = true

@@ -29,7 +29,10 @@ func (n *node) answerQuery(callerHost string, encoded []byte) []byte {
 }
 
 // openStandbyPort answers queries at the peer port until closePort is called.
-func (n *node) openStandbyPort() (closePort func(), err error) {
+func (n *node) openStandbyPort() (closePort func(), err error) { return n.openQueryPort(n.answerQuery) }
+
+// openQueryPort is a [members.PortOpener].
+func (n *node) openQueryPort(answerQuery transport.QueryHandler) (closePort func(), err error) {
 	listener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)
 	if err != nil {
 		return nil, err
@@ -37,7 +40,7 @@ func (n *node) openStandbyPort() (closePort func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var server sync.WaitGroup
 	server.Go(func() {
-		transport.ServeQueries(ctx, listener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, n.answerQuery)
+		transport.ServeQueries(ctx, listener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, answerQuery)
 	})
 	return func() {
 		cancel()

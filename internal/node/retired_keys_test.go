@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
@@ -27,8 +28,8 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// buildRotationHandover returns a handover of the genesis set in which the given members rotate.
-func buildRotationHandover(t *testing.T, cluster *nodetest.Cluster, timeOffsetMillis int64, rotating ...protocol.MemberID) *protocol.Handover {
+// loadGenesisNetwork returns a network with the keys of cluster and a trust store of its own.
+func loadGenesisNetwork(t *testing.T, cluster *nodetest.Cluster) *testnet.Network {
 	t.Helper()
 	trust := cluster.Trust.CopyUpTo(0)
 	network := &testnet.Network{Genesis: trust.GetGenesis(), Trust: trust, Verifier: trust.GetVerifier(0)}
@@ -39,8 +40,15 @@ func buildRotationHandover(t *testing.T, cluster *nodetest.Cluster, timeOffsetMi
 		require.NoError(t, err)
 		network.Owners, network.Keys = append(network.Owners, owner), append(network.Keys, signer.NewOnlineKeys(generations[0].Seeds))
 	}
+	return network
+}
+
+// buildRotationHandover returns a handover of the genesis set in which the given members rotate.
+func buildRotationHandover(t *testing.T, cluster *nodetest.Cluster, timeOffsetMillis int64, rotating ...protocol.MemberID) *protocol.Handover {
+	t.Helper()
+	network := loadGenesisNetwork(t, cluster)
 	network.HandOver(testnet.Edit{Rotating: rotating}, func(header *protocol.Header) { header.TimeUnixMillis += timeOffsetMillis })
-	return trust.GetHandover(1)
+	return network.Trust.GetHandover(1)
 }
 
 // serveHandovers answers directory queries at the address of the stopped member at index, each after delay.
@@ -165,7 +173,7 @@ func TestEmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover(t *testing.T) {
 	var isFloodOver, hasOpenedLinks atomic.Bool
 	serveHandovers(t, cluster, 1, 0)
 	handover := buildRotationHandover(t, cluster, 0, 1, 2, 3)
-	serveFloodedPort(t, cluster, 2, handover, &isFloodOver)
+	serveHandovers(t, cluster, 2, 0)
 	declinedCount := serveFloodedPort(t, cluster, 3, handover, &isFloodOver)
 	cluster.Members[0].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
 		hasOpenedLinks.Store(true)
@@ -175,19 +183,70 @@ func TestEmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover(t *testing.T) {
 	require.Eventually(t, func() bool { return declinedCount.Load() >= 3 }, 20*time.Second, 10*time.Millisecond)
 	cluster.StopMember(0)
 	cluster.StartMember(0)
-	require.Never(t, hasOpenedLinks.Load, 12*time.Second, 50*time.Millisecond, "one of the two ports is honest, so the wait has no timeout")
+	require.Never(t, hasOpenedLinks.Load, 12*time.Second, 50*time.Millisecond, "the port may be honest, so the wait has no timeout")
 	isFloodOver.Store(true)
 	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
 	require.NoError(t, cluster.Members[0].Client.FetchHandovers(t.Context()))
 	require.NotNil(t, cluster.Trust.GetHandover(1))
 }
 
+// offerHandover plays a member that holds handover and has moved. It calls member 0 until the test ends, and advertises its real port if isReachable.
+// It returns the number of calls that member 0 has accepted.
+func offerHandover(t *testing.T, cluster *nodetest.Cluster, handover *protocol.Handover, isReachable bool) (callCount *atomic.Int32) {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	networkID, offer := cluster.Trust.GetVerifier(0).NetworkID, &wire.HandoverRequest{MaxNumber: 2, SenderSetNumber: 1}
+	if isReachable {
+		offer.SenderPort = listener.Addr().(*net.TCPAddr).AddrPort().Port()
+	}
+	callCount = new(atomic.Int32)
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	tasks.Go(func() {
+		transport.ServeQueries(t.Context(), listener, 16, networkID, func(string, []byte) []byte {
+			return codec.Encode(&wire.Directory{Handovers: []protocol.Handover{*handover}})
+		})
+	})
+	tasks.Go(func() {
+		for channels.WaitForDelay(t.Context(), 200*time.Millisecond) {
+			if _, err := transport.SendQuery(t.Context(), cluster.Members[0].Config.PeerListenAddress, networkID, codec.Encode(offer)); err == nil {
+				callCount.Add(1)
+			}
+		}
+	})
+	return callCount
+}
+
+// The liar is also the only bootstrap address.
 func TestLiarThatWithholdsHandoverDoesNotPreventStart(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
-	serveFloodedPort(t, cluster, 3, buildRotationHandover(t, cluster, 0, 1, 2, 3), new(atomic.Bool))
+	handover := buildRotationHandover(t, cluster, 0, 1, 2, 3)
+	serveFloodedPort(t, cluster, 3, handover, new(atomic.Bool))
+	cluster.Members[0].Config.BootstrapAddresses = []string{cluster.Members[3].Config.PeerListenAddress}
+	serveHandovers(t, cluster, 2, 0)
+	offerHandover(t, cluster, handover, true)
 	cluster.StartMember(0)
 	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
+	require.NoError(t, cluster.Members[0].Client.FetchHandovers(t.Context()))
+	require.NotNil(t, cluster.Trust.GetHandover(1))
+}
+
+func TestLiarThatAloneHoldsHandoverDoesNotPreventStart(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	network, edit := loadGenesisNetwork(t, cluster), testnet.Edit{Rotating: []protocol.MemberID{3}}
+	requests := wire.SetRequests{Rotations: []protocol.Rotation{*network.BuildSuccession(edit).Rotations[0]}}
+	chain, _ := network.HandOver(edit, nil)
+	serveFloodedPort(t, cluster, 3, network.Trust.GetHandover(1), new(atomic.Bool))
+	serveQueries(t, cluster, 1, func(string, []byte) []byte {
+		return codec.Encode(&wire.Directory{Named: &wire.NamedSet{Certificate: *chain[0], Requests: requests}})
+	})
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
+	require.NoError(t, cluster.Members[0].Client.FetchHandovers(t.Context()))
+	require.NotNil(t, cluster.Trust.GetHandover(1))
 }
 
 func TestInvalidHandoverCertificateDoesNotPreventStart(t *testing.T) {
@@ -230,16 +289,32 @@ func TestNodeWithForgedHandoverToAuthenticSetServesNoCertificate(t *testing.T) {
 		return transport.NewMesh(configuration)
 	}
 
+	// A directory at the path of the dispute's file makes its first write fail.
+	disputePath := filepath.Join(misled.Config.DataDirectory, "handovers.disputed")
+	openNetwork := misled.Environment.OpenNetwork
+	misled.Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
+		if err := os.Mkdir(disputePath, 0o700); err != nil {
+			return nil, err
+		}
+		return openNetwork(configuration)
+	}
+
 	cluster.StartMember(3)
 	cluster.WaitForStatus(3, hasReason("history_disputed"))
 	_, err = misled.Client.GetBatch(t.Context(), forged.Certificate.Header.Batch)
 	require.ErrorContains(t, err, "serves no certificates")
 	require.ErrorContains(t, misled.Client.FetchHandovers(t.Context()), "serves no certificates")
 	cluster.WaitForProgress(0, 3)
+	require.NoError(t, os.Remove(disputePath))
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(disputePath)
+		return err == nil
+	}, 20*time.Second, 20*time.Millisecond, "the write is repeated")
 
 	for index := range cluster.Members {
 		cluster.StopMember(index)
 	}
+	misled.Environment.OpenNetwork = openNetwork
 	cluster.StartMember(3)
 	require.Equal(t, "history_disputed", cluster.WaitForStatus(3, func(*document.Status) bool { return true }).Reason, "after a start without links")
 }
@@ -268,20 +343,20 @@ func TestKnownIssueIsolatedNodeTrustsForgedHandover(t *testing.T) {
 	knownissue.RequireReproduced(t, cluster.Trust.GetHandover(1) != nil)
 }
 
-// Expected failure: the only honest port looks like a liar that withholds its page, so the node opens its links without the handover.
-func TestKnownIssueFloodHidesHandoverOfFewPorts(t *testing.T) {
+// Expected failure: the liar looks like a flooded honest port, and the caller like a holder of retired keys (journal/bug-flood-hides-handover-of-few-ports.md).
+// TestLiarThatWithholdsHandoverDoesNotPreventStart is the control.
+func TestKnownIssueLiarHoldsStartWithoutRouteToHonestPort(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
-	serveHandovers(t, cluster, 1, 0)
-	serveHandovers(t, cluster, 2, 0)
-	serveFloodedPort(t, cluster, 3, buildRotationHandover(t, cluster, 0, 1, 2, 3), new(atomic.Bool))
-	configurations := make(chan transport.Config, 1)
+	handover := buildRotationHandover(t, cluster, 0, 1, 2, 3)
+	serveFloodedPort(t, cluster, 3, handover, new(atomic.Bool))
+	callCount := offerHandover(t, cluster, handover, false)
+	var hasOpenedLinks atomic.Bool
 	cluster.Members[0].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
-		configurations <- configuration
+		hasOpenedLinks.Store(true)
 		return transport.NewMesh(configuration)
 	}
 	cluster.StartMember(0)
-	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
-	retiredKey := cluster.Trust.GetVerifier(0).MemberSet.Members[1].IdentityKey
-	knownissue.RequireReproduced(t, (<-configurations).AdmitFrame(1, retiredKey, codec.Encode(&wire.Message{Body: new(wire.RecoveryReply)})))
+	require.Eventually(t, func() bool { return callCount.Load() >= 5 }, time.Minute, 50*time.Millisecond)
+	knownissue.RequireReproduced(t, !hasOpenedLinks.Load())
 }

@@ -50,12 +50,12 @@ func (n *node) fetchMissedHandovers(ctx context.Context) error {
 		len(latest) > 0 && n.environment.ReadWallClock().Sub(time.UnixMilli(latest[0].Header.TimeUnixMillis)).Abs() <= maxTrustedHeadAge {
 		return err
 	}
-	return fetchHandovers(ctx, n.services.membership)
+	return n.fetchHandovers(ctx, n.services.membership)
 }
 
 // fetchHandovers returns errStopped if ctx has ended the fetch.
-func fetchHandovers(ctx context.Context, service *members.Service) error {
-	err := service.FetchHandovers(ctx)
+func (n *node) fetchHandovers(ctx context.Context, service *members.Service) error {
+	err := service.FetchHandovers(ctx, n.openQueryPort)
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		return errStopped
 	}

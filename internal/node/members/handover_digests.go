@@ -7,7 +7,9 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
@@ -16,10 +18,14 @@ import (
 // disputeFileName exists in the data directory while digestComparison.isUnresolved is set.
 const disputeFileName = "handovers.disputed"
 
+// disputeWriteInterval separates the attempts to write or remove that file.
+const disputeWriteInterval = 250 * time.Millisecond
+
 // digestComparison finds a handover that retired keys have forged to an authentic member set. That set's hash does not
 // cover its handover, so its certificates and links work with either one. Only its members can tell which they trust.
 type digestComparison struct {
 	trust *protocol.TrustStore
+	self  protocol.MemberID
 	// digests is indexed by member set number.
 	digests []protocol.Hash
 	// dissenters and supporters hold the members of the set dissentSetNumber whose latest digest for that set differed and matched.
@@ -27,7 +33,7 @@ type digestComparison struct {
 	dissentSetNumber       uint32
 	// isDisputedByHolder is set at a standby whose lease holder is disputed, or trusts other handovers.
 	isDisputedByHolder bool
-	// isUnresolved is set from a dispute until an honest node has confirmed the handovers, so a start, takeover or handover does not end it.
+	// isUnresolved is set from a dispute until too few members are left to dispute the handovers, so a start, takeover or handover does not end it.
 	isUnresolved bool
 	// mayHolderResolve is set if a holder's page has begun the dispute in this process. An undisputed page may otherwise be older than the dispute.
 	mayHolderResolve bool
@@ -82,7 +88,19 @@ func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.Hand
 	added[from] = struct{}{}
 	delete(removed, from)
 	c.mayHolderResolve = false
-	c.isUnresolved = c.isDisputed() || c.isUnresolved && len(c.supporters) <= protocol.ComputeFaultLimit(latest.GetMemberCount())
+	c.isUnresolved = c.isDisputed() || c.isUnresolved && c.mayBeDisputed(latest.MemberSet.Members)
+}
+
+// mayBeDisputed reports whether more of members than can be faulty have not confirmed the handovers.
+// One honest supporter is not enough, because the same forgery may have misled it.
+func (c *digestComparison) mayBeDisputed(members []protocol.Member) bool {
+	unconfirmedCount := 0
+	for _, member := range members {
+		if _, isSupporter := c.supporters[member.ID]; !isSupporter && member.ID != c.self {
+			unconfirmedCount++
+		}
+	}
+	return unconfirmedCount > protocol.ComputeFaultLimit(len(members))
 }
 
 // isDisputed reports whether the dissenters of the latest member set are more than can be faulty.
@@ -130,11 +148,22 @@ func (service *Service) getDisputePath() string {
 	return filepath.Join(service.identity.config.DataDirectory, disputeFileName)
 }
 
-func (service *Service) storeDispute(isDisputed bool) error {
+// storeDispute makes the file match isHistoryDisputed. After an error, advanceManager calls it again at nextDisputeWrite.
+func (service *Service) storeDispute() {
+	var err error
+	isDisputed := service.isHistoryDisputed.Load()
 	if isDisputed {
-		return service.stateFiles.WriteFile(service.getDisputePath(), nil, 0o644)
+		err = service.stateFiles.WriteFile(service.getDisputePath(), nil, 0o644)
+	} else {
+		err = service.stateFiles.RemoveFile(service.getDisputePath())
 	}
-	return service.stateFiles.RemoveFile(service.getDisputePath())
+	if err != nil && !service.hasDisputeWriteFailed {
+		service.logger.Error("the next start would not know whether the handovers are disputed; retrying", "is_disputed", isDisputed, "error", err)
+	}
+	service.hasDisputeWriteFailed, service.nextDisputeWrite = err != nil, service.clock.ReadMonotonic()+disputeWriteInterval
+	if err != nil {
+		channels.SendSignal(service.events.Wake)
+	}
 }
 
 // reportDispute reports no fork to the peers, because that would count towards halting them.
@@ -148,7 +177,5 @@ func (service *Service) reportDispute() {
 			"Compare member.set with other members'. If it differs, delete the data directory and the vote log, and restore member.set from a trusted member",
 			"member_set", service.digests.dissentSetNumber, "members", slices.Sorted(maps.Keys(service.digests.dissenters)), "is_disputed_by_holder", service.digests.isDisputedByHolder)
 	}
-	if err := service.storeDispute(isDisputed); err != nil {
-		service.logger.Error("the next start will not know whether the handovers are disputed", "is_disputed", isDisputed, "error", err)
-	}
+	service.storeDispute()
 }

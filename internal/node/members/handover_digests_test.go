@@ -109,3 +109,14 @@ func TestPageOfEndedSessionResolvesNoStoredDispute(t *testing.T) {
 		require.True(t, restarted.isUnresolved)
 	}
 }
+
+// Of 7 members, this node and member 1 are misled, 2 and 3 lie, and the other three have not linked yet.
+func TestLiarsAndMisledMemberResolveNoDispute(t *testing.T) {
+	restarted := buildComparison(0)
+	restarted.isUnresolved = true
+	for _, from := range []protocol.MemberID{0, 1, 2, 3, 7, 4} {
+		require.True(t, restarted.isUnresolved, "before the digest of member=%d", from)
+		restarted.addDigest(from, &wire.HandoverDigest{SetNumber: 2, Digest: restarted.computeDigest(2)})
+	}
+	require.False(t, restarted.isUnresolved, "the two others cannot dispute")
+}

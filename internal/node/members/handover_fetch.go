@@ -51,31 +51,43 @@ type handoverSource struct {
 	certifiedNumber uint32
 }
 
+// PortOpener makes the peer port pass its queries to answerQuery until closePort is called.
+type PortOpener func(answerQuery transport.QueryHandler) (closePort func(), err error)
+
 // FetchHandovers asks several peer ports for the handovers that this node lacks, and waits for all of them. If two supply valid
-// handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. While one is certified but missing, it asks again:
-// for fetchTimeout, and until ctx ends if an honest member holds it. It precedes RunManager and every link.
-func (service *Service) FetchHandovers(ctx context.Context) error {
+// handovers that conflict, it trusts none and returns [protocol.ErrConflictingHandover]. While one is certified but missing, it asks again until ctx ends,
+// because a flooded honest port looks like a faulty one that withholds its page. It precedes RunManager and every link.
+func (service *Service) FetchHandovers(ctx context.Context, openPort PortOpener) error {
 	defer service.lockManager()()
-	sources := sampleSources(service.manager, service.trust)
+	var sources []*handoverSource
 	err := service.trust.AddAtomically(func(staged *protocol.TrustStore) error {
+		known, offers := sampleSources(service.manager, service.trust), newOfferedSources(staged)
 		warnings, hasAskedAll := rate.Sometimes{Interval: fetchTimeout}, false
 		for deadline := time.Now().Add(fetchTimeout); ; channels.WaitForDelay(ctx, rand.N(maxRefetchDelay)) {
 			previousCount := len(staged.ListHandovers())
+			sources = slices.Concat(known, offers.listSources())
 			if err := cmp.Or(fetchAndCompare(ctx, staged, sources), ctx.Err()); err != nil {
 				return err
 			}
 			holders := listMissingHandoverHolders(staged, sources)
-			isProgressing := isFetchProgressing(len(staged.ListHandovers())-previousCount, len(holders), len(sources))
-			if len(holders) == 0 || hasAskedAll && !isProgressing && !service.includesHonestHolder(holders) {
+			if len(holders) == 0 {
 				return nil
 			}
 			warnings.Do(func() {
 				service.logger.Warn("this node waits for a handover of which peers have supplied only the certificate; if that lasts, list current members in bootstrap_addresses", "addresses", holders)
 			})
-			if isProgressing {
+			switch {
+			case hasAskedAll:
+				addHandoverToNamedSet(staged, sources, service.manager)
+			case isFetchProgressing(len(staged.ListHandovers())-previousCount, len(holders), len(sources)):
 				deadline = time.Now().Add(fetchTimeout)
-			} else if !hasAskedAll && time.Now().After(deadline) {
-				hasAskedAll, sources = true, addSources(sources, service.manager.SampleAddresses(protocol.MaxMemberCount), service.trust)
+			case time.Now().After(deadline):
+				closePort, err := openPort(offers.recordOffer)
+				if err != nil {
+					return err
+				}
+				defer closePort()
+				hasAskedAll, known = true, addSources(known, service.manager.SampleAddresses(protocol.MaxMemberCount), service.trust)
 			}
 		}
 	})
@@ -108,18 +120,28 @@ func listMissingHandoverHolders(trust *protocol.TrustStore, sources []*handoverS
 	return addresses
 }
 
-// includesHonestHolder reports whether holders are the addresses of more members than can be faulty, or most of the bootstrap addresses.
-// Fewer could withhold the handover for good, while the honest members can reach this node only at its peer port.
-func (service *Service) includesHonestHolder(holders []string) bool {
-	members, memberCount := service.trust.GetLatestVerifier().MemberSet.Members, 0
-	for _, member := range members {
-		if slices.Contains(holders, service.manager.GetAddress(member.ID)) {
-			memberCount++
+// addHandoverToNamedSet completes a source's certificate that trust lacks, if manager or a source's page has the member set that it names.
+// A faulty member may be the only holder of that handover, while the honest ones that have certified it all wait in FetchHandovers.
+func addHandoverToNamedSet(trust *protocol.TrustStore, sources []*handoverSource, manager *membership.Manager) {
+	var named []*wire.NamedSet
+	for _, source := range sources {
+		if source.page != nil && source.page.Named != nil {
+			named = append(named, source.page.Named)
 		}
 	}
-	bootstrap := service.identity.config.BootstrapAddresses
-	others := slices.DeleteFunc(slices.Clone(bootstrap), func(address string) bool { return slices.Contains(holders, address) })
-	return memberCount > protocol.ComputeFaultLimit(len(members)) || 2*len(others) < len(bootstrap)
+	retired := trust.GetLatestVerifier()
+	sets := manager.BuildNextSets(retired, named)
+	for _, source := range sources {
+		if source.certifiedNumber != retired.MemberSet.Number+1 {
+			continue
+		}
+		if set := sets[source.certificate.Header.NextMemberSetHash]; set != nil {
+			// The next pass compares the other certificates with this one.
+			if _, err := trust.AddHandover(&protocol.Handover{Certificate: *source.certificate, Update: retired.MemberSet.ComputeUpdate(set)}); err == nil {
+				return
+			}
+		}
+	}
 }
 
 func sampleSources(manager *membership.Manager, trust *protocol.TrustStore) []*handoverSource {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
@@ -103,18 +102,43 @@ func TestRefusedCertificateNeitherConflictsNorIsAwaited(t *testing.T) {
 	}
 }
 
-func TestOnlyOverAThirdOrMostBootstrapAddressesHoldStart(t *testing.T) {
-	trust, addresses := testnet.New(7, 1, protocol.GetDefaultParameters()).Trust, make([]protocol.AddressRecord, 7)
-	for index := range addresses {
-		addresses[index].Address = strconv.Itoa(index)
+// The named set is this node's candidate, or in the page of a member that lacks the handover too.
+func TestWithheldHandoverIsCompletedFromNamedSet(t *testing.T) {
+	for _, isOwnCandidate := range []bool{true, false} {
+		network, authentic := buildHandovers(0, 0), buildHandovers(1, 0).Trust
+		manager := membership.New(membership.Config{Trust: network.Trust, SaveState: func([]byte) error { return nil }}, protocol.Instant{}, nil)
+		certificate := authentic.GetHandover(1).Certificate
+		sources := []*handoverSource{{certifiedNumber: 1, certificate: &certificate}}
+		addNamedSet := func(rotating protocol.MemberID) {
+			requests := wire.SetRequests{Rotations: []protocol.Rotation{*network.BuildSuccession(testnet.Edit{Rotating: []protocol.MemberID{rotating}}).Rotations[0]}}
+			if named := (&wire.NamedSet{Certificate: certificate, Requests: requests}); isOwnCandidate {
+				manager.AdoptNamedSet(named)
+				manager.AdvanceState()
+			} else {
+				sources = append(sources, &handoverSource{page: &wire.Directory{Named: named}})
+			}
+			addHandoverToNamedSet(network.Trust, sources, manager)
+		}
+		addNamedSet(1)
+		require.Nil(t, network.Trust.GetHandover(1), "the certificate names another set")
+		addNamedSet(0)
+		require.Equal(t, authentic.GetHandover(1), network.Trust.GetHandover(1), "isOwnCandidate=%t", isOwnCandidate)
 	}
-	service := &Service{
-		trust: trust, identity: NewIdentity(&config.Config{BootstrapAddresses: []string{"a", "b"}}, trust),
-		manager: membership.New(membership.Config{Trust: trust, Self: membership.NoMember, GenesisAddresses: addresses}, protocol.Instant{}, nil),
+}
+
+func TestOffersAreBoundedByHost(t *testing.T) {
+	offers := newOfferedSources(buildHandovers(1, 0).Trust)
+	sendOffer := func(host string, setNumber uint32, port uint16) {
+		require.Nil(t, offers.recordOffer(host, codec.Encode(&wire.HandoverRequest{SenderSetNumber: setNumber, SenderPort: port})))
 	}
-	require.False(t, service.includesHonestHolder([]string{"1", "2", "a"}))
-	require.True(t, service.includesHonestHolder([]string{"1", "2", "3"}))
-	require.True(t, service.includesHonestHolder([]string{"a", "b"}))
+	sendOffer("a", 2, 1)
+	sendOffer("a", 2, 2)
+	sendOffer("b", 1, 1)
+	require.Equal(t, []*handoverSource{{address: "a:2", setNumber: 1}}, offers.listSources())
+	for index := range 2 * maxOfferedSourceCount {
+		sendOffer(strconv.Itoa(index), 2, 1)
+	}
+	require.Len(t, offers.listSources(), maxOfferedSourceCount)
 }
 
 func TestMinorityExtendsFetchOnlyWithFullPage(t *testing.T) {

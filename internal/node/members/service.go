@@ -82,6 +82,9 @@ type Service struct {
 	hasKeyLoadFailed bool
 	nextKeyFileRead  time.Duration
 	afterAdvance     func()
+	// While hasDisputeWriteFailed is set, the file disputeFileName is written again at nextDisputeWrite.
+	hasDisputeWriteFailed bool
+	nextDisputeWrite      time.Duration
 }
 
 // Config holds the dependencies of a [Service].
@@ -126,7 +129,7 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 		logger: config.Logger, stateFiles: config.StateFiles, trust: config.Trust, clock: config.Clock, identity: config.Identity, links: config.Links, engine: config.Engine, handleSuspectedFork: config.HandleSuspectedFork,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
 		events:     core.NewInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
-		digests: digestComparison{trust: config.Trust}, isHistoryDisputed: config.IsHistoryDisputed,
+		digests: digestComparison{trust: config.Trust, self: config.Identity.ID}, isHistoryDisputed: config.IsHistoryDisputed,
 		applicantKey: applicantKey, readinessWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	service.failureReports.Interval = time.Second / claimRate
@@ -278,7 +281,12 @@ func (service *Service) advanceManager(ctx context.Context, events []core.Event)
 		channels.SendSignal(service.events.Wake) // The engine may have added the set after SetHead.
 		service.digests.sendDigest(service.links.SamplePeers(math.MaxInt)...)
 	}
-	service.reportDispute()
+	if service.reportDispute(); service.hasDisputeWriteFailed {
+		if service.clock.ReadMonotonic() >= service.nextDisputeWrite {
+			service.storeDispute()
+		}
+		actions.Deadline = min(actions.Deadline, service.nextDisputeWrite)
+	}
 	for _, query := range actions.Queries {
 		startQuery(ctx, service, query.Address, query.Request, func(directory *wire.Directory) { service.manager.HandleQueryResponse(query.Address, directory) })
 	}
