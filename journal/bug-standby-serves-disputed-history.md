@@ -19,3 +19,6 @@ A further model restarted the standby four times, and it served the forgery agai
 
 **A stale page ended a stored dispute.** A model killed a disputed node before it had published that. Its next process took its own earlier page for a holder's confirmation, and served the forgery.
 A page now ends only a dispute that a page has begun in the same process (`members.PageOfEndedSessionResolvesNoStoredDispute`). The cost: a standby that restarts during a dispute serves no certificates until it has had links.
+
+**A new holder ended a standby's dispute.** A model testing standbys let a third node of the firm, which had the same forgery and had been down during the dispute, take the lease without links. Its page said "undisputed", and the standby served the forgery again.
+The page now also says whether [enough members](bug-misled-member-ends-dispute.md) have confirmed the holder's digest, and only such a page ends a dispute (`members.HolderWithoutConfirmationResolvesNoDispute`). No release has that page.

@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/node/lottery"
+	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
 )
@@ -28,7 +29,7 @@ func FuzzSharedPageAndNodesResponse(f *testing.F) {
 	f.Add(codec.Encode(&sharedPage{
 		lottery: new(lottery.State), directory: new(wire.Directory), health: &sharedHealth{VoterCount: 3}, requests: new(wire.SetRequests), transfer: new(evidence.Transfer),
 	}))
-	f.Add(codec.Encode(&digestPage{digest: new(wire.HandoverDigest), isDisputed: true}))
+	f.Add(codec.Encode(&digestPage{digest: new(wire.HandoverDigest), verdict: members.DigestVerdict{IsDisputed: true}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for _, value := range []codec.Value{new(sharedPage), new(digestPage), new(wire.NodesResponse)} {
 			if codec.Decode(encoded, value) == nil {

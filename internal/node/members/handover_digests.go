@@ -88,19 +88,19 @@ func (c *digestComparison) addDigest(from protocol.MemberID, received *wire.Hand
 	added[from] = struct{}{}
 	delete(removed, from)
 	c.mayHolderResolve = false
-	c.isUnresolved = c.isDisputed() || c.isUnresolved && c.mayBeDisputed(latest.MemberSet.Members)
+	c.isUnresolved = c.isDisputed() || c.isUnresolved && !c.isConfirmed()
 }
 
-// mayBeDisputed reports whether more of members than can be faulty have not confirmed the handovers.
+// isConfirmed reports whether the members of the latest set that have not confirmed the handovers are too few to dispute them.
 // One honest supporter is not enough, because the same forgery may have misled it.
-func (c *digestComparison) mayBeDisputed(members []protocol.Member) bool {
-	unconfirmedCount := 0
-	for _, member := range members {
-		if _, isSupporter := c.supporters[member.ID]; !isSupporter && member.ID != c.self {
+func (c *digestComparison) isConfirmed() bool {
+	set, unconfirmedCount := c.trust.GetLatestVerifier().MemberSet, 0
+	for _, member := range set.Members {
+		if _, isSupporter := c.supporters[member.ID]; member.ID != c.self && (!isSupporter || c.dissentSetNumber != set.Number) {
 			unconfirmedCount++
 		}
 	}
-	return unconfirmedCount > protocol.ComputeFaultLimit(len(members))
+	return unconfirmedCount <= protocol.ComputeFaultLimit(len(set.Members))
 }
 
 // isDisputed reports whether the dissenters of the latest member set are more than can be faulty.
@@ -110,26 +110,33 @@ func (c *digestComparison) isDisputed() bool {
 	return c.dissentSetNumber == latest.MemberSet.Number && len(c.dissenters) > protocol.ComputeFaultLimit(latest.GetMemberCount())
 }
 
+// DigestVerdict is the result of a lease holder's comparison with the other members.
+type DigestVerdict struct {
+	// Neither is set while too few members have answered, as at a holder that has just taken over.
+	IsDisputed, IsConfirmed bool
+}
+
 // setHolderDigest takes nil if no other node holds the lease. A digest for a later set is compared by a call after this node has reached it.
-func (c *digestComparison) setHolderDigest(digest *wire.HandoverDigest, isHolderDisputed bool) {
+func (c *digestComparison) setHolderDigest(digest *wire.HandoverDigest, verdict DigestVerdict) {
 	c.isDisputedByHolder = digest != nil &&
-		(isHolderDisputed || digest.SetNumber <= c.trust.GetLatestVerifier().MemberSet.Number && digest.Digest != c.computeDigest(digest.SetNumber))
+		(verdict.IsDisputed || digest.SetNumber <= c.trust.GetLatestVerifier().MemberSet.Number && digest.Digest != c.computeDigest(digest.SetNumber))
 	c.mayHolderResolve = c.mayHolderResolve && c.isUnresolved || c.isDisputedByHolder && !c.isUnresolved
-	isConfirmed := c.mayHolderResolve && digest != nil && digest.SetNumber == c.trust.GetLatestVerifier().MemberSet.Number
+	isConfirmed := c.mayHolderResolve && verdict.IsConfirmed && digest != nil && digest.SetNumber == c.trust.GetLatestVerifier().MemberSet.Number
 	c.isUnresolved = c.isDisputedByHolder || c.isDisputed() || c.isUnresolved && !isConfirmed
 }
 
-// ExportDigest returns the digest for the latest member set, and whether a dispute of it is unresolved.
-func (service *Service) ExportDigest() (digest *wire.HandoverDigest, isDisputed bool) {
+// ExportDigest returns the digest for the latest member set, and the result of its comparison.
+func (service *Service) ExportDigest() (*wire.HandoverDigest, DigestVerdict) {
 	defer service.lockManager()()
 	number := service.trust.GetLatestVerifier().MemberSet.Number
-	return &wire.HandoverDigest{SetNumber: number, Digest: service.digests.computeDigest(number)}, service.digests.isUnresolved
+	verdict := DigestVerdict{IsDisputed: service.digests.isUnresolved, IsConfirmed: service.digests.isConfirmed()}
+	return &wire.HandoverDigest{SetNumber: number, Digest: service.digests.computeDigest(number)}, verdict
 }
 
 // SetHolderDigest gives a standby the result of ExportDigest at the holder of the lease. A nil digest discards the previous one.
-func (service *Service) SetHolderDigest(digest *wire.HandoverDigest, isHolderDisputed bool) {
+func (service *Service) SetHolderDigest(digest *wire.HandoverDigest, verdict DigestVerdict) {
 	defer service.lockManager()()
-	service.digests.setHolderDigest(digest, isHolderDisputed)
+	service.digests.setHolderDigest(digest, verdict)
 	service.reportDispute()
 }
 

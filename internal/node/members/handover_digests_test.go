@@ -18,6 +18,11 @@ func buildComparison(timeOffsetMillis int64) *digestComparison {
 	return &digestComparison{trust: network.Trust}
 }
 
+// buildVerdict returns that of a holder which every member has answered.
+func buildVerdict(isDisputed bool) DigestVerdict {
+	return DigestVerdict{IsDisputed: isDisputed, IsConfirmed: !isDisputed}
+}
+
 func TestOnlyOverAThirdOfLatestSetRefuteHandovers(t *testing.T) {
 	own, other := buildComparison(0), buildComparison(1)
 	addDigest := func(from protocol.MemberID, source *digestComparison, setNumber uint32) bool {
@@ -70,7 +75,7 @@ func TestStandbyFollowsLatestDigestOfHolder(t *testing.T) {
 		{&wire.HandoverDigest{SetNumber: 1, Digest: own.computeDigest(1)}, false, false},
 		{&wire.HandoverDigest{SetNumber: 3}, false, false},
 	} {
-		own.setHolderDigest(test.digest, test.isHolderDisputed)
+		own.setHolderDigest(test.digest, buildVerdict(test.isHolderDisputed))
 		require.Equal(t, test.expected, own.isDisputedByHolder, "%+v", test)
 	}
 }
@@ -92,12 +97,12 @@ func TestOnlyConfirmationResolvesDispute(t *testing.T) {
 	require.False(t, own.isUnresolved)
 
 	standby, digest := &digestComparison{trust: network.Trust}, &wire.HandoverDigest{SetNumber: 2, Digest: own.computeDigest(2)}
-	standby.setHolderDigest(digest, true)
-	standby.setHolderDigest(nil, false)
+	standby.setHolderDigest(digest, buildVerdict(true))
+	standby.setHolderDigest(nil, buildVerdict(false))
 	require.True(t, standby.isUnresolved, "after a takeover")
-	standby.setHolderDigest(&wire.HandoverDigest{SetNumber: 1, Digest: own.computeDigest(1)}, false)
+	standby.setHolderDigest(&wire.HandoverDigest{SetNumber: 1, Digest: own.computeDigest(1)}, buildVerdict(false))
 	require.True(t, standby.isUnresolved, "the holder lacks a handover")
-	standby.setHolderDigest(digest, false)
+	standby.setHolderDigest(digest, buildVerdict(false))
 	require.False(t, standby.isUnresolved)
 }
 
@@ -105,7 +110,7 @@ func TestPageOfEndedSessionResolvesNoStoredDispute(t *testing.T) {
 	restarted := buildComparison(0)
 	restarted.isUnresolved = true
 	for _, isHolderDisputed := range []bool{false, true, false} {
-		restarted.setHolderDigest(&wire.HandoverDigest{SetNumber: 2, Digest: restarted.computeDigest(2)}, isHolderDisputed)
+		restarted.setHolderDigest(&wire.HandoverDigest{SetNumber: 2, Digest: restarted.computeDigest(2)}, buildVerdict(isHolderDisputed))
 		require.True(t, restarted.isUnresolved)
 	}
 }
@@ -119,4 +124,17 @@ func TestLiarsAndMisledMemberResolveNoDispute(t *testing.T) {
 		restarted.addDigest(from, &wire.HandoverDigest{SetNumber: 2, Digest: restarted.computeDigest(2)})
 	}
 	require.False(t, restarted.isUnresolved, "the two others cannot dispute")
+}
+
+func TestHolderWithoutConfirmationResolvesNoDispute(t *testing.T) {
+	standby, holder := buildComparison(0), buildComparison(0)
+	digest := &wire.HandoverDigest{SetNumber: 2, Digest: holder.computeDigest(2)}
+	standby.setHolderDigest(digest, buildVerdict(true))
+	for _, from := range []protocol.MemberID{1, 2, 3, 4} {
+		standby.setHolderDigest(digest, DigestVerdict{IsConfirmed: holder.isConfirmed()})
+		require.True(t, standby.isUnresolved, "before the new holder has the digest of member=%d", from)
+		holder.addDigest(from, digest)
+	}
+	standby.setHolderDigest(digest, DigestVerdict{IsConfirmed: holder.isConfirmed()})
+	require.False(t, standby.isUnresolved)
 }
