@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -28,6 +29,14 @@ func newFetchingService(trust *protocol.TrustStore, addresses []protocol.Address
 			Trust: trust, Self: membership.NoMember, GenesisAddresses: addresses, Random: rand.New(rand.NewPCG(1, 1)), SaveState: func([]byte) error { return nil },
 		}, protocol.Instant{}, nil),
 	}
+}
+
+// countedPort is a peer port that nobody calls.
+type countedPort struct{ openCount, closeCount int }
+
+func (port *countedPort) openPort(transport.QueryHandler) (closePort func(), err error) {
+	port.openCount++
+	return func() { port.closeCount++ }, nil
 }
 
 // servePasses returns a source that supplies the handovers up to lastNumbers[i] in pass i of a fetch. Its first pass lasts fetchTimeout.
@@ -55,6 +64,7 @@ func servePasses(t *testing.T, trust *protocol.TrustStore, lastNumbers []uint32)
 	})
 }
 
+// The fetch never ends before the last handover. Only a full page defers the search for other sources.
 func TestSingleHolderExtendsFetchOnlyWithFullPage(t *testing.T) {
 	t.Parallel()
 	const pageSize = wire.MaxDirectoryHandoverCount
@@ -62,12 +72,12 @@ func TestSingleHolderExtendsFetchOnlyWithFullPage(t *testing.T) {
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	for name, test := range map[string]struct {
-		lastNumbers   []uint32
-		expectedCount int
+		lastNumbers       []uint32
+		expectedOpenCount int
 	}{
-		"full page before the deadline": {[]uint32{pageSize, pageSize, pageSize + 2}, pageSize + 2},
-		"full page after the deadline":  {[]uint32{1, pageSize + 1, pageSize + 2}, pageSize + 2},
-		"single handovers":              {[]uint32{1, 2, 3}, 2},
+		"full page before the deadline": {[]uint32{pageSize, pageSize, pageSize + 2}, 0},
+		"full page after the deadline":  {[]uint32{1, pageSize + 1, pageSize + 2}, 1},
+		"single handovers":              {[]uint32{1, 2, 3}, 1},
 	} {
 		trust, addresses := held.CopyUpTo(0), make([]protocol.AddressRecord, 4)
 		for index := range 3 {
@@ -76,8 +86,10 @@ func TestSingleHolderExtendsFetchOnlyWithFullPage(t *testing.T) {
 		addresses[3].Address = servePasses(t, held, test.lastNumbers).address
 		service := newFetchingService(trust, addresses)
 		fetches.Go(func() {
-			assert.NoError(t, service.FetchHandovers(t.Context()), name)
-			assert.Equal(t, test.expectedCount, len(trust.ListHandovers()), name)
+			var port countedPort
+			assert.NoError(t, service.FetchHandovers(t.Context(), port.openPort), name)
+			assert.EqualValues(t, test.lastNumbers[2], len(trust.ListHandovers()), name)
+			assert.Equal(t, countedPort{test.expectedOpenCount, test.expectedOpenCount}, port, name)
 		})
 	}
 }
@@ -104,6 +116,6 @@ func TestFetchAsksAllMembersBeforeItGivesUpHandover(t *testing.T) {
 		}).address
 	}
 	trust := held.CopyUpTo(0)
-	require.NoError(t, newFetchingService(trust, addresses).FetchHandovers(t.Context()))
+	require.NoError(t, newFetchingService(trust, addresses).FetchHandovers(t.Context(), new(countedPort).openPort))
 	require.NotNil(t, trust.GetHandover(1))
 }
