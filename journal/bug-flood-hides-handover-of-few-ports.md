@@ -23,6 +23,8 @@ A pinned node also takes no part in the retired set, so the liar with the only c
 **Tests.** `node.EmptyNodeOpensNoLinkUntilFloodedPortSuppliesHandover` has its first form again, with one honest port. It and `node.LiarThatWithholdsHandoverDoesNotPreventStart`, which now has a moved member and the liar as the bootstrap address, fail without the fix.
 The latter had no honest member before, and so required a start on the very inputs of the flood.
 `node.LiarThatAloneHoldsHandoverDoesNotPreventStart`, `members.WithheldHandoverIsCompletedFromNamedSet` and `members.OffersAreBoundedByHost` cover the new paths.
+On real processes, with two forgers and a proxy that suppressed the honest port's pages, an empty node served forged batches before the fix, and none after it (one run each).
+With a liar as the only holder, 4 and 7 members resumed after 29 and 23 s, against 15 s before. Two earlier forms of that check stalled: they had rolled back the signers' vote logs too, which then reported `vote_log_lost`.
 
-**Cost.** One liar holds the start of a node that can dial no holder of the handover, at a known address or at a caller's, although links from those members would work: `node.KnownIssueLiarHoldsStartWithoutRouteToHonestPort`.
+**Cost.** A node whose honest peers have all moved voted after 22 s beside such a liar. One liar holds the start of a node that can dial no holder of the handover, at a known address or at a caller's, although links from those members would work: `node.KnownIssueLiarHoldsStartWithoutRouteToHonestPort`.
 The log names the liar's address and the remedy. That stall replaces the wrong answer. If every honest copy of a [named set is lost](bug-lost-named-set-stops-batches.md), a liar can hold starts likewise, until its address is blocked.
