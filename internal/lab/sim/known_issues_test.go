@@ -135,3 +135,26 @@ func TestKnownIssueDeadLinkDelaysRebootedMember(t *testing.T) {
 	s.runFor(4 * time.Second)
 	require.Equal(t, consensus.ReasonSecondProcess, target.processes[0].status.Reason, "a link that outlasts its timeout is that of a paused process")
 }
+
+// Expected failure: a recreated votes.nonces lacks the records of later joiners too. Three of ten members are down, so the joiner cannot have q witnesses.
+func TestKnownIssueJoinerWithoutMatchesStallsBareQuorum(t *testing.T) {
+	isStalled := func(movedCount int) bool {
+		s := startChangingCluster(t, 1, 0)
+		joiner := s.members[10]
+		joiner.killProcesses(false)
+		for _, m := range s.members[1 : 1+movedCount] {
+			m.loseNonceRecords()
+			m.ensureProcess()
+			s.runFor(5 * time.Second)
+		}
+		for _, m := range s.members[7:10] {
+			m.killProcesses(false)
+		}
+		joiner.ensureProcess()
+		s.members[1].submitRequests(s.approveLastingReplacement(0))
+		waitUntilChanged(t, s, 4)
+		return isStalledUntilRecover(t, joiner)
+	}
+	require.False(t, isStalled(0), "control: no member has moved")
+	knownissue.RequireReproduced(t, isStalled(2))
+}

@@ -181,7 +181,7 @@ func (service *Service) reportDispute() {
 	}
 	if service.engine.WakeLoop(); isDisputed {
 		service.logger.Error("more members than can be faulty, or this member's lease holder, dispute the handovers, so this node serves no certificates: its history may be forged with retired keys. "+
-			"Compare member.set with other members'. If it differs, delete the data directory and the vote log, and restore member.set from a trusted member",
+			"Compare member.set with other members'. If it differs, delete the data directory, the vote log, the votes.* files beside it and the restart marker, and restore member.set from a trusted member",
 			"member_set", service.digests.dissentSetNumber, "members", slices.Sorted(maps.Keys(service.digests.dissenters)), "is_disputed_by_holder", service.digests.isDisputedByHolder)
 	}
 	service.storeDispute()
