@@ -278,6 +278,28 @@ func TestRefuseExportOfMissingBatches(t *testing.T) {
 	assert.EqualValues(t, 41+protocol.MaxSealLag, report.LatestBatch)
 }
 
+// retainedHistory reports the batches up to lastPrunedBatch as pruned. A real archive prunes only large segments.
+type retainedHistory struct {
+	audit.History
+	lastPrunedBatch uint64
+}
+
+func (history retainedHistory) CheckRange(from, to uint64) error {
+	if from <= history.lastPrunedBatch {
+		return archive.ErrPruned
+	}
+	return history.History.CheckRange(from, to)
+}
+
+func TestExportOfPrunedBatchReportsPruning(t *testing.T) {
+	source := audit.BuildSource(t, getHistory().Trust, getHistory().Chain[32:])
+	source.History = retainedHistory{source.History, 32}
+	for _, checkpointBatch := range []uint64{0, 40, 100} {
+		_, err := audit.PrepareExport(t.Context(), source, document.ExportRequest{FromBatch: 10, ToBatch: 10, CheckpointBatch: checkpointBatch})
+		assert.ErrorIs(t, err, archive.ErrPruned, "checkpointBatch=%d", checkpointBatch)
+	}
+}
+
 func TestVerifyAcrossChunks(t *testing.T) {
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	chain := network.BuildChain(2100, nil)

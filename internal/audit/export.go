@@ -100,6 +100,10 @@ func PrepareExport(ctx context.Context, source Source, request document.ExportRe
 	if manifest.LastBatch >= source.tail.first {
 		export.reported.last = max(export.reported.last, min(source.tail.last, checkpointBatch))
 	}
+	// linkCheckpoint would report a pruned batch as a gap, which the caller expects to be repaired.
+	if err := history.CheckRange(export.reported.first, export.reported.last); errors.Is(err, archive.ErrPruned) {
+		return nil, err
+	}
 	export.includeEntryProofs(checkpointBatch)
 	if err := export.linkCheckpoint(ctx, checkpointBatch, request.CheckpointBatch != 0); err != nil {
 		return nil, err

@@ -1,0 +1,8 @@
+# An export of a pruned batch said that the node was fetching it
+
+Found by a model checking recorded histories of nodes that prune.
+
+- **Symptom.** `GET /v1/export` of a pruned batch with `checkpoint_batch` got 503 `catching-up` for good. Without that parameter it got 410.
+- **Cause.** The path to the checkpoint was built before the range was checked, and its error does not tell a pruned batch from a gap.
+- **Fix.** A pruned range is refused first.
+- **Test.** `audit.ExportOfPrunedBatchReportsPruning` fails without the fix.
