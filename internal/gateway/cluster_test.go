@@ -51,6 +51,8 @@ type firm struct {
 	lastNodeBatch, missedNodeBatch uint64
 	// nodeDelay is the delay of its fakeNode.
 	nodeDelay atomic.Int64
+	// fenceDelay is that of its next fakeNode.
+	fenceDelay time.Duration
 	// stopRun is nil while the gateway is down, and exited receives the result of gateway.Run.
 	stopRun context.CancelFunc
 	exited  chan error
@@ -107,7 +109,7 @@ func runCluster(t *testing.T, options clusterOptions, test func(*cluster)) {
 func (f *firm) startGateway() {
 	config, node := f.config, f.chain.newNode(f.member)
 	config.Node, node.firstBatch, node.lastBatch, node.missedBatch = node, &f.firstNodeBatch, f.lastNodeBatch, f.missedNodeBatch
-	node.delay = &f.nodeDelay
+	node.delay, node.fenceDelay = &f.nodeDelay, f.fenceDelay
 	config.APIListener, config.PeerListener = f.network.openListener("api."+config.PeerAddress), f.network.openListener(config.PeerAddress)
 	ctx, cancel := context.WithCancel(f.Context())
 	f.stopRun, f.exited = cancel, make(chan error, 1)

@@ -118,9 +118,10 @@ func (gateway *gateway) trackEarlierGateways(state *recordState, records peer.Ow
 		if order.processID != own.ProcessID {
 			order.processID, order.startBatch, order.publishedAt, order.hasRefreshed = own.ProcessID, own.GetStartBatch(), time.Now(), false
 		}
+		isAbandoningLate := gateway.config.AbandonsEarlierGateways && !order.hasRefreshed
 		order.hasRefreshed = order.hasRefreshed || isRefreshed
 		order.hasTimedOut = time.Since(order.publishedAt) >= computeSilenceTimeout(gateway.Chain.GetLatest())
-		gateway.removePredecessors(records)
+		gateway.removePredecessors(records, isAbandoningLate)
 		gateway.settleEarlierGateways(state, records, order.hasTimedOut && gateway.config.AbandonsEarlierGateways)
 		gateway.HoldsRuns.Store(order.settledBatch == 0 && (!order.hasRefreshed || len(order.predecessors) > 0))
 		if !state.isResuming && !gateway.IsSuperseded.Load() {
@@ -175,11 +176,17 @@ func replaceRecord(records []peer.Record, added peer.Record) []peer.Record {
 }
 
 // removePredecessors removes those that have reported. One whose entries this data directory has or follows gets only until hasTimedOut to do so.
-func (gateway *gateway) removePredecessors(records peer.OwnRecords) {
+// isAbandoningLate states that the flag may have raised settledBatch before the peers named them.
+func (gateway *gateway) removePredecessors(records peer.OwnRecords, isAbandoningLate bool) {
 	order := gateway.order
 	isSettled := order.startBatch <= order.settledBatch
 	order.predecessors = slices.DeleteFunc(order.predecessors, func(held peer.Record) bool {
-		if held.Address == gateway.config.PeerAddress || gateway.Peers.HasReported(held) || isSettled && held.Batch <= order.settledBatch {
+		if held.Address == gateway.config.PeerAddress || gateway.Peers.HasReported(held) {
+			return true
+		} else if isSettled && held.Batch <= order.settledBatch {
+			if isAbandoningLate {
+				gateway.abandonGateway(held)
+			}
 			return true
 		}
 		isCovered := held.Batch <= order.settledBatch || held.Address == order.startRecord.Address && held.Batch <= order.startRecord.Batch

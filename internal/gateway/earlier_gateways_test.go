@@ -850,3 +850,30 @@ func TestAbandonmentOfDrainingGatewayOutlastsEarlyRestart(t *testing.T) {
 		third.waitForEmptyQueue()
 	})
 }
+
+func TestAbandonmentCoversGatewayThatPeersNameLate(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		third := second.addGateway(c.TempDir())
+		setFirstConnected, setSecondConnected := first.interceptDials(), second.interceptDials()
+		c.startAndWait(c.firms...)
+		first.crashWithPendingEntry(setFirstConnected)
+		setSecondConnected(false)
+		second.config.AbandonsEarlierGateways = true
+		second.startGateway()
+		time.Sleep(24 * period)
+		setSecondConnected(true)
+		time.Sleep(24 * period)
+		require.True(c, second.isReady())
+		second.stopGateway()
+		c.startAndWait(third)
+	})
+}
+
+// systemd stops units in the reverse order of their start, and the node signs the report of the gateway's stop.
+func TestUnitFileStopsGatewayBeforeNode(t *testing.T) {
+	content, err := os.ReadFile("../../deploy/laketon-gateway.service")
+	require.NoError(t, err)
+	require.Regexp(t, `(?m)^After=.* laketon\.service$`, string(content))
+}

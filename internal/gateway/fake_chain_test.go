@@ -104,6 +104,8 @@ type fakeNode struct {
 	missedBatch uint64
 	// delay is the time.Duration after which the node passes on a certificate.
 	delay *atomic.Int64
+	// fenceDelay precedes GetFreshBatch.
+	fenceDelay time.Duration
 }
 
 func (chain *fakeChain) newNode(member protocol.MemberID) *fakeNode {
@@ -149,6 +151,9 @@ func (node *fakeNode) GetCertificate(_ context.Context, batch uint64) (*protocol
 }
 
 func (node *fakeNode) GetFreshBatch(ctx context.Context) (uint64, error) {
+	if node.fenceDelay > 0 {
+		channels.WaitForDelay(ctx, node.fenceDelay)
+	}
 	batch := node.latest.GetValue() + 1
 	return batch, node.waitForBatch(ctx, batch)
 }

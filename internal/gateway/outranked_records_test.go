@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // startPeersOfLastFirm starts the first three gateways, and returns a function that signs a record for the address of firm 3 and adds it at each.
@@ -65,4 +67,21 @@ func TestGatewayReplacesOtherRecordOfSameBatch(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueGatewayWithLateFenceSupersedesLaterOne(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		first := c.firms[3]
+		second := first.addGateway(c.TempDir())
+		c.startAndWait(c.firms[:3]...)
+		first.fenceDelay = 8 * period
+		first.startGateway()
+		time.Sleep(2 * period)
+		second.startGateway()
+		time.Sleep(24 * period)
+		require.NotEqual(c, first.isReady(), second.isReady())
+		knownissue.RequireReproduced(t, second.getStatus().State == document.GatewaySuperseded)
+		second.stopGateway()
+		c.startAndWait(second)
+	})
 }

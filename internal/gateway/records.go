@@ -247,10 +247,16 @@ func (gateway *gateway) reportStop(ctx context.Context) {
 	}
 	gateway.removeSoleMarker()
 	// The node signs one record for each batch, and another gateway of the member may have asked first.
+	err := fmt.Errorf("the node has reported no certificate after batch=%d", last.Batch)
 	for batch := range gateway.Chain.IterateLatest(ctx) {
-		if report.Batch = batch.Number; batch.Number > last.Batch && !errors.As(gateway.announceReport(ctx, report), new(*document.Problem)) {
-			return
+		if report.Batch = batch.Number; batch.Number > last.Batch {
+			if err = gateway.announceReport(ctx, report); !errors.As(err, new(*document.Problem)) {
+				break
+			}
 		}
+	}
+	if err != nil {
+		gateway.Logger.Warn("the stop is not reported, so a gateway at another peer_address will wait for this one; stop a gateway before its node", "error", err)
 	}
 }
 
