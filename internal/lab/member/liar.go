@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -32,6 +33,7 @@ type liar struct {
 	transport.Handler
 	member    *member
 	adversary *adversary.Liar
+	trust     *protocol.TrustStore
 	startTime time.Time
 	calls     chan func(now consensus.Instant)
 
@@ -49,7 +51,7 @@ func newLiar(m *member, handler transport.Handler) (*liar, error) {
 		seeds := runkeys.DeriveOnlineSeeds(m.settings.Seed, id, 0)
 		coalition[id], voteKeys[id] = signer.NewOnlineKeys(seeds), blst.KeyGen(seeds.Vote[:])
 	}
-	l := &liar{Handler: handler, member: m, startTime: time.Now(), calls: make(chan func(consensus.Instant), liarQueueLength), applied: new(conditions)}
+	l := &liar{Handler: handler, member: m, trust: trust, startTime: time.Now(), calls: make(chan func(consensus.Instant), liarQueueLength), applied: new(conditions)}
 	l.adversary, err = adversary.New(adversary.Config{
 		Genesis: trust.GetLatestVerifier(), Self: m.id, Coalition: coalition, Seed: m.settings.Seed, FloodRate: m.settings.FloodRate,
 		SignJointVote: voteKeys.signJointVote,
@@ -115,8 +117,23 @@ func (l *liar) HandleLinkState(peer transport.PeerID, processCount int) {
 func (l *liar) Send(to []transport.PeerID, frame transport.Frame) {
 	receivers := convertIDs[protocol.MemberID](to)
 	l.submitMessage(frame.Lane, slices.Clone(frame.Payload), func(now consensus.Instant, message *wire.Message) {
+		l.loadMemberSets(message.Progress.SetNumber)
 		l.adversary.HandleOutgoing(now, consensus.Send{To: receivers, Message: message, Delivery: frame.Delivery})
 	})
+}
+
+// loadMemberSets gives the adversary the sets in the node's handover log, if it lacks set setNumber. After an error, the next message repeats it.
+func (l *liar) loadMemberSets(setNumber uint32) {
+	knownNumber := l.trust.GetLatestVerifier().MemberSet.Number
+	if setNumber <= knownNumber {
+		return
+	}
+	handovers, _ := handoverlog.ReadHandovers(l.member.config.DataDirectory)
+	for _, handover := range handovers[min(int(knownNumber), len(handovers)):] {
+		if verifier, err := l.trust.AddHandover(handover); err == nil {
+			l.adversary.AddMemberSet(verifier)
+		}
+	}
 }
 
 // HandleFrame implements [transport.Handler].
