@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/node/members"
+	"laketon.example/laketon/internal/node/observing"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/evidencelog"
@@ -115,7 +116,7 @@ func checkMemberFiles(configuration *config.Config) *setupChecker {
 		c.runCheck("history", c.checkHistory)
 		c.runCheck("clock", c.checkClock)
 	}
-	c.runCheck("data_dir", func() (string, error) { return checkDirectory(configuration.DataDirectory, true) })
+	c.runCheck("data_dir", func() (string, error) { return checkDataDirectory(configuration.DataDirectory) })
 	// A node with a remote signer keeps member.set and the copy of its proofs in that directory.
 	c.runCheck("vote_log_file", func() (string, error) { return checkDirectory(filepath.Dir(configuration.VoteLogFile), false) })
 	return c
@@ -232,6 +233,16 @@ func checkWritable(path string) error {
 		return fmt.Errorf("%s is not writable: %w", path, err)
 	}
 	return nil
+}
+
+// checkDataDirectory also examines what operators copy into directory from a backup or another node, often as root.
+func checkDataDirectory(directory string) (string, error) {
+	for _, name := range []string{handoverlog.FileName, archive.DirectoryName, members.ApprovedChangesDirectoryName, observing.DirectoryName} {
+		if err := checkWritable(filepath.Join(directory, name)); errors.Is(err, fs.ErrPermission) {
+			return "", fmt.Errorf("%w; give %s to the node's user with chown -R", err, directory)
+		}
+	}
+	return checkDirectory(directory, true)
 }
 
 func checkDirectory(directory string, isCreatedAtStart bool) (string, error) {

@@ -15,6 +15,9 @@ import (
 	"laketon.example/laketon/internal/storage/statefile"
 )
 
+// ApprovedChangesDirectoryName names the directory of the approved changes in the data directory.
+const ApprovedChangesDirectoryName = "approved-changes"
+
 // changeArchive keeps the approved changes for auditors. No peer supplies them again, so an index of their names reveals a loss while the node was stopped.
 type changeArchive struct {
 	stateFiles           *statefile.Monitor
@@ -25,7 +28,7 @@ type changeArchive struct {
 
 // openChangeArchive watches the stored changes. lostErr names each that is missing or damaged, and leaves the archive usable.
 func openChangeArchive(stateFiles *statefile.Monitor, dataDirectory string) (archive *changeArchive, lostErr error) {
-	directory := filepath.Join(dataDirectory, "approved-changes")
+	directory := filepath.Join(dataDirectory, ApprovedChangesDirectoryName)
 	archive = &changeArchive{stateFiles: stateFiles, directory: directory, indexPath: directory + ".index"}
 	index, err := stateFiles.ReadFile(archive.indexPath)
 	if !errors.Is(err, fs.ErrNotExist) {

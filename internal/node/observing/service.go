@@ -23,6 +23,9 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
+// DirectoryName names the directory of the observations in the data directory.
+const DirectoryName = "observations"
+
 const (
 	retention       = 400 * 24 * time.Hour
 	maxTickInterval = 10 * time.Second
@@ -71,7 +74,7 @@ type Service struct {
 // New returns a service. The caller runs [Service.RunSamples] and [Service.RunStamps].
 func New(config Config) *Service {
 	service := &Service{
-		config: config, directory: filepath.Join(config.DataDirectory, "observations"), hasPending: make(chan struct{}, 1),
+		config: config, directory: filepath.Join(config.DataDirectory, DirectoryName), hasPending: make(chan struct{}, 1),
 		requests: make(map[protocol.MemberID]request),
 	}
 	service.loadSamples()

@@ -1,0 +1,11 @@
+# `check` passed a copied file that the node could not write
+
+Found by a model that followed the manual as root, with nodes under a service user.
+
+**How it showed.** Root copied `data/handovers.log` from another node. `check` exited with 0, and the node voted until the next handover, at which it reported `vote_log_full`.
+
+**Cause.** `check` tested write access only to the two directories and the vote log.
+
+**Fix.** It also tests what operators copy: the handover log, the archive, the approved changes and the observations. It does not test every entry of `data_dir`, which may hold others' files, such as `lost+found`, nor the files inside those directories.
+
+**Test.** `node.CheckRefusesCopiedFileThatNodeCannotWrite`.
