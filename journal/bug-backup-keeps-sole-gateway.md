@@ -8,3 +8,4 @@ Found by a model reading the rule for `sole_gateway`.
 - **Rejected:** binding the file to its inode or change time. A snapshot keeps both, and has the inputs of a restart after a crash.
 - **Test:** `gateway.RestoredBackupAmongEarlierPeersKeepsOrder`. No code changed. With the file the gateway is `ready`, and the order holds because the application first posts again what the stream has not shown, as after every old disk.
 - **Cost:** a restored gateway refuses entries while too few upgraded peers run, unless peers of a5c6ce3f accept its record or it has `--abandon-earlier-gateways`.
+- **The test failed in about one run of eight.** Its mock of a5c6ce3f passed overlapping lists of records to the present handler, which answers the second with the stored records, and so named the crashed gateway. The mock now serializes them. No assertion changed.

@@ -228,11 +228,17 @@ func TestRestoredBackupAmongEarlierPeersKeepsOrder(t *testing.T) {
 func (c *cluster) mockEarlierRelease() *atomic.Bool {
 	isEarlierRelease := new(atomic.Bool)
 	for _, f := range c.firms[:3] {
+		// A gateway answers a list that overlaps another of its sender with the stored records, which that commit never does. So lists take turns.
+		listSlot := make(chan struct{}, 1)
 		f.config.Testing.WrapHandler = func(route peer.Route, handler peer.Handler) peer.Handler {
 			return func(ctx context.Context, request *peer.Request) ([]byte, error) {
-				if emptyList := []byte{0, 0}; isEarlierRelease.Load() && strings.Contains(fmt.Sprint(route), "records") && request.BodySize <= len(emptyList) {
+				if !isEarlierRelease.Load() || !strings.Contains(fmt.Sprint(route), "records") {
+					return handler(ctx, request)
+				} else if emptyList := []byte{0, 0}; request.BodySize <= len(emptyList) {
 					return emptyList, nil
 				}
+				listSlot <- struct{}{}
+				defer request.ReleaseAfterAnswer(func() { <-listSlot })
 				return handler(ctx, request)
 			}
 		}
