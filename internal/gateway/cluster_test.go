@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -51,6 +52,8 @@ type firm struct {
 	lastNodeBatch, missedNodeBatch uint64
 	// nodeDelay is the delay of its fakeNode.
 	nodeDelay atomic.Int64
+	// listenAddress, unless it is empty, replaces config.PeerAddress for both listeners.
+	listenAddress string
 	// fenceDelay is that of its next fakeNode.
 	fenceDelay time.Duration
 	// stopRun is nil while the gateway is down, and exited receives the result of gateway.Run.
@@ -106,11 +109,13 @@ func runCluster(t *testing.T, options clusterOptions, test func(*cluster)) {
 	})
 }
 
+func (f *firm) getListenAddress() string { return cmp.Or(f.listenAddress, f.config.PeerAddress) }
+
 func (f *firm) startGateway() {
 	config, node := f.config, f.chain.newNode(f.member)
 	config.Node, node.firstBatch, node.lastBatch, node.missedBatch = node, &f.firstNodeBatch, f.lastNodeBatch, f.missedNodeBatch
 	node.delay, node.fenceDelay = &f.nodeDelay, f.fenceDelay
-	config.APIListener, config.PeerListener = f.network.openListener("api."+config.PeerAddress), f.network.openListener(config.PeerAddress)
+	config.APIListener, config.PeerListener = f.network.openListener("api."+f.getListenAddress()), f.network.openListener(f.getListenAddress())
 	ctx, cancel := context.WithCancel(f.Context())
 	f.stopRun, f.exited = cancel, make(chan error, 1)
 	go func() { f.exited <- gateway.Run(ctx, config) }()
@@ -162,7 +167,7 @@ func (c *cluster) startAndWait(firms ...*firm) {
 
 func (f *firm) buildRequest(method, path string, body []byte) *http.Request {
 	f.Helper()
-	request, err := http.NewRequest(method, "http://api."+f.config.PeerAddress+path, bytes.NewReader(body))
+	request, err := http.NewRequest(method, "http://api."+f.getListenAddress()+path, bytes.NewReader(body))
 	require.NoError(f, err)
 	request.Header.Set("Authorization", "Bearer "+f.config.Token)
 	return request

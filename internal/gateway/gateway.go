@@ -102,7 +102,9 @@ type gateway struct {
 	identity  *identity
 	order     *orderState
 	processID uint64
-	server    *httpapi.Server
+	// initialProcessID has the batch at which this process has started, whatever its rank.
+	initialProcessID uint64
+	server           *httpapi.Server
 	// stopRequest ends before Lifetime. Once reportsStop is set, the goroutine of renewRecords ends Lifetime, with stopGateway.
 	stopRequest context.Context
 	reportsStop atomic.Bool
@@ -229,6 +231,7 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	}
 	role := peer.RoleActive
 	gateway.processID = peer.NewProcessID(latest.Number)
+	gateway.initialProcessID = gateway.processID
 	if record := gateway.identity.record; record != nil && record.Role != peer.RoleActive {
 		gateway.processID = peer.NewProcessID(record.GetStartBatch()) // Its pending entries keep their rank.
 	} else if record == nil && gateway.order.successor != nil && gateway.order.startBatch > 0 {

@@ -85,3 +85,59 @@ func TestKnownIssueGatewayWithLateFenceSupersedesLaterOne(t *testing.T) {
 		c.startAndWait(second)
 	})
 }
+
+// The former gateway hangs while its address moves to the second, and resumes once that one has crashed.
+func TestFormerGatewayAtSameAddressLetsNoEntryOvertake(t *testing.T) {
+	for _, learnsOfSuccessor := range []bool{true, false} {
+		t.Run(fmt.Sprint("learnsOfSuccessor=", learnsOfSuccessor), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				former := c.firms[3]
+				second, spare := former.addGateway(c.TempDir()), former.addGateway(c.TempDir())
+				second.config.PeerAddress = former.config.PeerAddress
+				setFormerConnected, setSecondConnected := former.interceptDials(), second.interceptDials()
+				former.listenAddress = "former:1"
+				c.startAndWait(c.firms[:3]...)
+				if c.startAndWait(former); !learnsOfSuccessor {
+					// A copy shares the TLS key, so peers accept the report of the stop.
+					second.config.DataDirectory = former.copyDisk()
+				}
+				setFormerConnected(false)
+				c.startAndWait(second)
+				key := second.crashWithPendingEntry(setSecondConnected)
+				if setFormerConnected(true); learnsOfSuccessor {
+					c.waitUntil("the former gateway is superseded", func() bool { return former.getStatus().State == document.GatewaySuperseded })
+					time.Sleep(4 * period)
+				}
+				former.stopGateway()
+				spare.startGateway()
+				spare.requireWaitsFor(second)
+				c.startAndWait(second)
+				c.checkDrain(second, spare, []string{key, second.postKey("later")})
+			})
+		})
+	}
+}
+
+func TestFormerGatewayAtSameAddressReplacesNoDrainingRecord(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		former := c.firms[3]
+		second, latest := former.addGateway(c.TempDir()), former.addGateway(c.TempDir())
+		second.config.PeerAddress, former.listenAddress = former.config.PeerAddress, "former:1"
+		setFormerConnected := former.interceptDials()
+		c.startAndWait(c.firms[:3]...)
+		c.startAndWait(former)
+		setFormerConnected(false)
+		c.startAndWait(second)
+		expected := second.postBacklog("a")
+		c.startAndWait(latest)
+		require.NotZero(c, second.getStatus().PendingCount)
+		second.stopGateway()
+		expected = append(expected, latest.postKey("later"))
+		setFormerConnected(true)
+		time.Sleep(24 * period)
+		former.stopGateway()
+		second.startGateway()
+		c.waitUntil("the second gateway has drained", second.isReady)
+		c.checkDrain(second, latest, expected)
+	})
+}

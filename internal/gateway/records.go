@@ -228,8 +228,8 @@ func (gateway *gateway) publishRecord(ctx context.Context, state *recordState, b
 func (gateway *gateway) reportStop(ctx context.Context) {
 	last := *gateway.identity.record
 	hasEntries := func() bool { return len(gateway.Queue.GetSnapshot().Pending) > 0 || gateway.Queue.HasMissingEntries() }
-	// The new id covers every process at this address, also if this one has kept an earlier rank.
-	report, order := peer.Record{Role: peer.RoleDrained, ProcessID: peer.NewProcessID(gateway.Chain.GetLatestNumber()), Address: gateway.config.PeerAddress}, gateway.order
+	// The id covers every earlier process at this address, also if this one has kept a lower rank, but none that has taken the address over.
+	report, order := peer.Record{Role: peer.RoleDrained, ProcessID: max(gateway.processID, gateway.initialProcessID), Address: gateway.config.PeerAddress}, gateway.order
 	if len(order.predecessors) > 0 {
 		report.Role, report.ProcessID = peer.RoleAwaiting, order.predecessors[0].ProcessID
 	}

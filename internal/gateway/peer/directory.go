@@ -150,7 +150,12 @@ type memberRecords struct {
 
 // addRecord returns the records with added, and false if they have no use for it.
 func (held memberRecords) addRecord(added *verifiedRecord) (updated memberRecords, isUsed bool) {
+	isLaterProcessWithEntries := func(secondary *verifiedRecord) bool {
+		return secondary.Address == added.Address && secondary.MayHaveEntries() && secondary.keySequence == added.keySequence && secondary.GetStartBatch() > added.GetStartBatch()
+	}
 	switch {
+	case added.Role == RoleDrained && slices.ContainsFunc(held.secondaries, isLaterProcessWithEntries):
+		return held, false
 	case added.Role != RoleActive:
 		secondaries := insertRecord(held.secondaries, added)
 		sameKind := slices.DeleteFunc(slices.Clone(secondaries), func(secondary *verifiedRecord) bool { return secondary.HasTLSKey() != added.HasTLSKey() })
@@ -209,8 +214,8 @@ func (held memberRecords) prunePredecessors(keepsLast bool) memberRecords {
 func (held memberRecords) hasReported(earlier *verifiedRecord) bool {
 	return held.active != nil && slices.ContainsFunc(append([]*verifiedRecord{held.active}, held.secondaries...), func(later *verifiedRecord) bool {
 		isAwaiting := later.Role == RoleAwaiting && (!later.HasTLSKey() || later.GetStartBatch() == earlier.GetStartBatch())
-		// Another gateway may have signed the report for an earlier process at that address.
-		hasEarlierProcess := !later.HasTLSKey() && later.GetStartBatch() < earlier.GetStartBatch()
+		// The report may be for an earlier process at that address, or from one that still runs on another machine.
+		hasEarlierProcess := later.Role != RoleActive && later.GetStartBatch() < earlier.GetStartBatch()
 		return later.Address == earlier.Address && later.supersedesRecord(earlier) && !isAwaiting && !hasEarlierProcess
 	})
 }

@@ -1,0 +1,10 @@
+# A former gateway reported for its successor at the same address
+
+Found by a model testing gateways behind a virtual address with real processes.
+
+- **How it showed:** a gateway hung, and an empty one took over its `peer_address`. The first resumed and reported that it had drained. When the second crashed later, a spare overtook 40 of 40 pending entries.
+- **Cause:** only a report without a TLS key was limited to the processes up to its own, and the report of a stop had a new process id. A report also replaced the draining record of a later process at its address.
+- **Fix:** no secondary record covers a process with a later start, and none that says drained replaces such a process's record with entries. The report of a stop has the start of its own process.
+- **Test:** `gateway.FormerGatewayAtSameAddressLetsNoEntryOvertake` and `gateway.FormerGatewayAtSameAddressReplacesNoDrainingRecord`. Each of the three changes has a case that failed without it.
+- **Cost:** while its successor at that address drains, the former gateway has no valid record, and asks its node for one at each batch until it is stopped.
+- **Limit:** a former gateway that has pending entries still replaces that record. A gateway waits for none at its own address, which counts as a lost disk.
