@@ -69,9 +69,8 @@ func (r *Recovery) reserveRounds(claim *restart.Claim) protocol.Reservation {
 	m := r.member
 	reservation := r.registrar.ReserveRounds(claim.Member, claim.LogNonce, r.computeLastReservedRound(r.reserving.voted))
 	if claim.Kind == restart.KindRequest {
-		// Another witness can have renewed the rival's reservation later.
-		awaitedRound := min(reservation.RivalRound+restart.ComputeRenewalInterval(len(m.Members)), r.computeLastReservedRound(m.GetPosition()))
-		r.reserving.awaitedRound = max(r.reserving.awaitedRound, awaitedRound+horizonSpread)
+		// The horizon can be above reservation.RivalRound, because another witness that has restarted states every round that it can have reserved.
+		r.reserving.awaitedRound = max(r.reserving.awaitedRound, r.computeLastReservedRound(m.GetPosition())+horizonSpread)
 	}
 	return reservation
 }
