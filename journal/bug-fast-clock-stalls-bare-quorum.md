@@ -14,3 +14,14 @@ Earlier attempts are unchanged, so a liar's anchor delays no healthy batch.
 **Cost.** After four failed attempts, a selected liar's anchor can postdate a header by up to the allowance, as a lying coordinator could.
 
 **Test.** `sim.BareQuorumWithOneWrongClockCertifiesBatches`, whose longest gap was 103 s without the fix.
+
+## Near the limit (open)
+
+Found by a model that tried further offsets on real processes, with 2 of 7 members down. At 2.0 s the gaps were 39 to 72 s, and at 2.1 and 2.2 s no batch came in 96 s. The promise covers 2.25 s.
+
+**Cause.** Anchors that are over the time bound apart wait one phase timeout for closer ones, 250 ms in the backoff. The header's time is at most the allowance after their median, so that age counts against the fast clock.
+
+**Failed attempt.** A build skipped that wait from the fifth attempt on. In the simulator, with 7 and 13 members and three seeds, the longest gaps at 2.1 to 2.24 s fell from the whole 2 minutes only to between 9 s and 2 minutes, and mostly exceeded a minute.
+Probably the others' wait for the proposed time then outlasts most attempts, which is the deadline that was not built above. The change was dropped.
+
+**Test.** `sim.KnownIssueFastClockNearLimitStallsBareQuorum`.

@@ -26,16 +26,26 @@ func measureLongestGap(t *testing.T, s *Simulation, duration time.Duration) (lon
 	return longest
 }
 
+func measureGapOfBareQuorumWithWrongClock(t *testing.T, offset time.Duration) time.Duration {
+	s := startHealthyCluster(t, 1, 13)
+	for _, m := range s.members[:4] {
+		m.killProcesses(false)
+	}
+	s.members[4].setClockOffset(offset)
+	return measureLongestGap(t, s, 2*time.Minute)
+}
+
 func TestBareQuorumWithOneWrongClockCertifiesBatches(t *testing.T) {
 	t.Parallel()
-	for _, offset := range []time.Duration{1800 * time.Millisecond, -1800 * time.Millisecond} {
-		s := startHealthyCluster(t, 1, 13)
-		for _, m := range s.members[:4] {
-			m.killProcesses(false)
-		}
-		s.members[4].setClockOffset(offset)
-		require.Less(t, measureLongestGap(t, s, 2*time.Minute), 30*time.Second, "offset=%s", offset)
+	for _, offset := range []time.Duration{1800 * time.Millisecond, -1800 * time.Millisecond, -2200 * time.Millisecond} {
+		require.Less(t, measureGapOfBareQuorumWithWrongClock(t, offset), 30*time.Second, "offset=%s", offset)
 	}
+}
+
+// Expected failure: the offset is within the time bound plus four periods.
+func TestKnownIssueFastClockNearLimitStallsBareQuorum(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireReproduced(t, measureGapOfBareQuorumWithWrongClock(t, 2200*time.Millisecond) > time.Minute)
 }
 
 func newWideBoundScenario(format protocol.Format) Scenario {
