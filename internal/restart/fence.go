@@ -141,8 +141,13 @@ func (f *Fence) AddReply(member protocol.MemberID, reply Reply) {
 		f.addMatch(member)
 	}
 	// A later round does not replace a claim, or a member that is catching up would never reach one.
-	if reply.IsWitness == stored.IsWitness && (!stored.IsPastHorizon || stored.Round > max(f.state.Round, reply.Round)) {
-		stored.Round, stored.IsPastHorizon, stored.lowestRound = reply.Round, reply.IsPastHorizon, min(stored.lowestRound, reply.Round)
+	if !stored.IsPastHorizon || stored.Round > max(f.state.Round, reply.Round) {
+		if reply.IsWitness == stored.IsWitness {
+			stored.Round, stored.IsPastHorizon, stored.lowestRound = reply.Round, reply.IsPastHorizon, min(stored.lowestRound, reply.Round)
+		} else if f.isConfirmed && !f.log.IsRiskAccepted() {
+			// A confirmed log sends only queries, and any of their replies will do for HasVotingWitnesses.
+			stored.Round, stored.IsPastHorizon = reply.Round, reply.IsPastHorizon
+		}
 	}
 	f.replies[member], f.counts = stored, nil
 }
