@@ -13,6 +13,7 @@ Found by a model testing the gateway.
 ## The time to resume (open)
 
 A model traced why the stream did not resume within 45 s after a default segment of 65,536 batches. On 4 shared cores, 4,096 batches took 50 s.
+In one run of real processes at e1ff19f4, beside other tests on those cores, the pending entry was final after 1,131 s: 490 s to link the segment, 540 s to apply it, and the rest for the 31,000 batches certified meanwhile.
 
 - **Cause:** a request yields one certificate, and a returning gateway makes about three for each batch: to link it backwards, to apply it, and to store it. A peer admits 500 requests a second from a member.
   A query also ranks a peer with a request in progress after one that has failed, so with few holders it often asks the other returning gateway. That one tries its own node, 50 times a second.
