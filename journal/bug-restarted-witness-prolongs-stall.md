@@ -11,13 +11,12 @@ In the rounds between, each abstention waited for its timeout. A recovered membe
 
 **Fix.** A witness expects the highest horizon that its own round allows. What a member may sign is unchanged. A liar could already cause that expectation by presenting two nonces.
 
-| Simulated, three regions, one witness restarted | Before | After |
+| Time to two new batches, with 60 simulated members in three regions | Before | After |
 | --- | --- | --- |
-| `recover`, 61 members | 85 to 181 s | 11 to 13 s |
-| Two rebooted members of 60 | 17 to 19 s | 3.4 to 3.5 s |
-| Two rebooted members of 120 | 34 to 35 s | 4.7 to 4.8 s |
+| One member runs `recover` | 116 s | 10.8 s |
+| Two members reboot | 18.8 s | 3.3 s |
 
-The first row's second figure and the others' first are from a build that only sent the votes for longer.
+A first attempt only sent the votes for longer. That helped after `recover`, but two rebooted members of 120 still took 35 s, against 4.8 s with the fix.
 
 **Cost.** A run of abstentions without timeouts can go on past the real horizon, for up to `W` rounds. Without a restarted witness, one of six such runs took 0.4 s longer.
 
