@@ -1,6 +1,6 @@
 # Silent members starve the relays of reservations
 
-Narrowed. Found by a model reading the relays, and reproduced in the simulator.
+Found by a model reading the relays, and reproduced in the simulator.
 
 **How it showed.** Two members of a bare quorum had no route to each other, and the members outside it kept their links and sent nothing. With 61 members, 12 of 240 slots had no batch. With 121, batches stopped for good within 10 s.
 
@@ -9,9 +9,8 @@ After 8 s without reservations the requester starts a recovery, which needs dire
 
 **Fix.** A relay first selects the members that have reserved its own round. Both sizes then served all 240 slots.
 
-**What remains.** Liars that reserve rounds for the relays, but not for the requester, have the former effect. A relay cannot tell them from the member behind the broken route.
-It would have to pass each request on to all named members. That multiplies the frames and signatures of a flood by up to 75 with 300 members, and was not attempted.
+Liars that reserved rounds for the relays, but not for the requester, kept the former effect until the requester [divided its targets among more relays](bug-broken-route-between-sites.md).
 
-**Tests.** `sim.SilentMembersStarveNoRelay`. `sim.KnownIssueSelectiveLiarsStarveRelays` shows the rest.
+**Tests.** `sim.SilentMembersStarveNoRelay` and `sim.SelectiveLiarsStarveNoRelay`.
 
 **Cost.** None.

@@ -140,13 +140,13 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 	case *wire.ReservationRenewal:
 		e.recovery.HandleRenewal(sender, message.Progress, body)
 	case *wire.ReservationRelay:
-		if e.server.AdmitRequest(sender) {
+		if e.server.AdmitRequest(sender) || e.recovery.AdmitRelayExcess(sender) {
 			e.recovery.HandleRelayRequest(sender, body)
 		}
 	case *protocol.RoundReport:
 		if body.Nonce != 0 || body.Member == sender.ID && body.Requester == m.Self.ID {
 			e.recovery.HandleReport(sender, body)
-		} else if e.server.AdmitRequest(sender) {
+		} else if e.server.AdmitRequest(sender) || e.recovery.AdmitRelayExcess(sender) {
 			e.recovery.HandleRelayedRenewal(sender, body)
 		}
 	case *wire.ClockNotice:

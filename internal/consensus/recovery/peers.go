@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
@@ -24,8 +25,10 @@ type peerRecord struct {
 	awaited wire.AwaitedVotes
 	// nextRenewalRound paces the peer's signed renewals, and directLastRound is from the latest reservation on its link.
 	nextRenewalRound, directLastRound uint64
-	// forwarding paces the peer's requests that this member passes on as a relay.
-	forwarding admission.Pacer
+	// forwarding paces the peer's requests that this member passes on as a relay, and relayedSends the messages to the peer that others cause.
+	forwarding, relayedSends admission.Pacer
+	// suppliedAt is the time of the latest valid renewal that the peer has relayed to this member, or 0.
+	suppliedAt time.Duration
 }
 
 // isLatest reports whether received is of the current member set, and held is not of a later round in it.

@@ -74,6 +74,8 @@ type progress struct {
 	// raiseCount is the number of requests for a higher ballot, and nextRaiseAt the time of the next check.
 	raiseCount  int
 	nextRaiseAt time.Duration
+	// lastRelayed holds the end of each member's latest reservation that fence has had through a relay.
+	lastRelayed map[*local.Peer]signer.Position
 }
 
 // Recovery decides what a member may sign.
@@ -135,6 +137,7 @@ func (r *Recovery) StartRecovery() {
 	r.progress = progress{
 		startedAt: m.Now.Monotonic, nextAskAt: m.Now.Monotonic + r.getAskInterval(),
 		fence: restart.NewFence(m.State, r.log, m.Self.ID), refusers: make(map[*local.Peer]bool), verifying: make(map[*local.Peer]bool),
+		lastRelayed: make(map[*local.Peer]signer.Position),
 	}
 	r.fence.InheritHandover(previous)
 	r.SetSignerWindow(r.signerWindow)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,14 +17,23 @@ import (
 // Those renewals are signed. Nothing else is trusted: a false request only reserves rounds for a log that may not exist.
 
 const (
-	// A member repeats its request every relayRequestInterval, through relayCount peers. Each request lasts for relayLifetime.
+	// A member repeats its request every relayRequestInterval, through relayCount peers and one more for each maxRelayTargetCount targets. Each request lasts for relayLifetime.
 	relayRequestInterval = time.Second
 	relayCount           = 2
 	relayLifetime        = 4 * time.Second
+	// Once its next round has been unreserved for expiryTimeout, it also tries trialRelayCount peers that have supplied nothing, because few may have a route to the targets.
+	expiryTimeout   = 250 * time.Millisecond
+	trialRelayCount = 16
 	// A relay passes a request on to maxRelayTargetCount members, and one request in each relayForwardingCost, after a burst of a second.
 	// It passes on no more of one requester than an honest one sends.
-	maxRelayTargetCount = 4
+	maxRelayTargetCount = 16
 	relayForwardingCost = 30 * time.Millisecond
+	// Other members can cause linkRelayRate messages on one link, divided by the member count, in a period, or in maxLinkRelayInterval if that is shorter.
+	// That is at most half of what the receiver takes for a flood.
+	linkRelayRate        = 4096
+	maxLinkRelayInterval = 500 * time.Millisecond
+	// All peers together may exceed their request budgets by one message in each excessCost, after a burst of relayLifetime.
+	excessCost = 4 * time.Millisecond
 )
 
 // relaying is the state of this member as a requester and as a relay.
@@ -31,7 +41,30 @@ type relaying struct {
 	requestedAt, nextRequestAt time.Duration
 	// receivedAt is the time of the latest valid renewal that came through a relay, or 0.
 	receivedAt time.Duration
-	forwarding admission.Pacer
+	// expiringAt is the time since which the next round is not reserved, or 0.
+	expiringAt         time.Duration
+	forwarding, excess admission.Pacer
+}
+
+// AdmitRelayExcess admits a relay's message beyond the request budget of sender. Few links may carry the renewals between two sites.
+func (r *Recovery) AdmitRelayExcess(sender *local.Peer) bool {
+	return !r.member.IsOffender(sender) && admitCost(&r.relaying.excess, r.member.Now.Monotonic, excessCost)
+}
+
+// admitRelayedSend charges a message to receiver that a third member has caused, and reports whether it may be sent.
+func (r *Recovery) admitRelayedSend(receiver *local.Peer) bool {
+	m := r.member
+	cost := min(m.ScalePeriod(1), maxLinkRelayInterval) * time.Duration(len(m.Members)) / linkRelayRate
+	return admitCost(&r.peers.GetState(receiver).relayedSends, m.Now.Monotonic, cost)
+}
+
+// admitCost charges cost to pacer, unless its backlog has reached relayLifetime.
+func admitCost(pacer *admission.Pacer, now, cost time.Duration) bool {
+	isAdmitted := pacer.GetBacklog(now) < relayLifetime
+	if isAdmitted {
+		pacer.ChargeCost(now, cost)
+	}
+	return isAdmitted
 }
 
 // hasDirectReservation reports whether peer has reserved the current round on its link.
@@ -39,23 +72,70 @@ func (r *Recovery) hasDirectReservation(peer *local.Peer) bool {
 	return r.peers.GetState(peer).directLastRound >= r.member.Round
 }
 
-// requestRelays asks for the reservations that have not come directly: during a lapse, and for as long as relays supply some.
+// isRenewalRecent reports whether a renewal that was relayed at receivedAt, which may be 0, can still be needed.
+func (r *Recovery) isRenewalRecent(receivedAt time.Duration) bool {
+	m := r.member
+	return receivedAt != 0 && m.Now.Monotonic < receivedAt+max(relayLifetime, m.ScalePeriod(float64(restart.CountReservedRounds(len(m.Members)))))
+}
+
+// areReservationsExpiring reports whether the next round has been unreserved for expiryTimeout. A lapse could cost the only coordinator that reaches a quorum its role.
+func (r *Recovery) areReservationsExpiring() bool {
+	m, own := r.member, &r.relaying
+	next := m.GetPosition()
+	if next.Round++; !r.IsPast || !m.HasKeys || m.IsAwaitingSet || r.fence.IsReserved(next) {
+		own.expiringAt = 0
+		return false
+	}
+	own.expiringAt = cmp.Or(own.expiringAt, m.Now.Monotonic)
+	return m.HasReached(own.expiringAt + expiryTimeout)
+}
+
+// requestRelays asks for the reservations that have not come directly: before and during a lapse, and for as long as relays supply some.
 func (r *Recovery) requestRelays() {
 	m, own := r.member, &r.relaying
-	isSupplied := own.receivedAt != 0 && m.Now.Monotonic < own.receivedAt+max(relayLifetime, m.ScalePeriod(float64(restart.CountReservedRounds(len(m.Members)))))
-	if !r.IsReservationOverdue() && !isSupplied || r.getLogNonce() == 0 || !m.HasReached(own.nextRequestAt) {
+	isExpiring := r.areReservationsExpiring()
+	if !isExpiring && !r.isRenewalRecent(own.receivedAt) || r.getLogNonce() == 0 || !m.HasReached(own.nextRequestAt) {
 		return
 	}
 	own.requestedAt, own.nextRequestAt = m.Now.Monotonic, m.ScheduleAfter(relayRequestInterval)
-	request := &wire.ReservationRelay{Requester: m.Self.ID, LogNonce: r.getLogNonce()}
+	targets := r.listRelayTargets()
+	if len(targets) == 0 {
+		return
+	}
+	count := relayCount + len(targets)/maxRelayTargetCount
+	relays := r.sampleRelays(count, true)
+	// The relays get different targets, because duplicate renewals would use up the request budgets of their links.
+	supplierCount := cmp.Or(len(relays), count)
+	shareSize := min(len(targets), max(maxRelayTargetCount, (len(targets)+supplierCount-1)/supplierCount))
+	if isExpiring {
+		count = max(count, len(relays)+trialRelayCount)
+	}
+	m.Random.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
+	wrapped := slices.Repeat(targets, 2)
+	for index, relay := range append(relays, r.sampleRelays(count-len(relays), false)...) {
+		share := slices.Sorted(slices.Values(wrapped[index*shareSize%len(targets):][:shareSize]))
+		m.SendStream(&wire.ReservationRelay{Requester: m.Self.ID, LogNonce: r.getLogNonce(), Targets: share}, relay)
+	}
+}
+
+// listRelayTargets returns the members whose direct reservation omits the next round, unless a relayed one leaves time for several requests.
+func (r *Recovery) listRelayTargets() (targets []protocol.MemberID) {
+	m := r.member
+	sufficient := m.GetPosition()
+	sufficient.Round += 2 + max(restart.CountReservedRounds(len(m.Members))/2, uint64(relayLifetime/m.ScalePeriod(1)))
 	for _, peer := range m.Others {
-		if !r.hasDirectReservation(peer) {
-			request.Targets = append(request.Targets, peer.ID)
+		if r.peers.GetState(peer).directLastRound <= m.Round && r.lastRelayed[peer].IsBefore(sufficient) {
+			targets = append(targets, peer.ID)
 		}
 	}
-	if len(request.Targets) > 0 {
-		m.SendStream(request, m.SamplePeers(relayCount, func(peer *local.Peer) bool { return peer.IsMember() && r.hasDirectReservation(peer) })...)
-	}
+	return targets
+}
+
+// sampleRelays returns up to count directly connected members that have lately supplied renewals, or that have not.
+func (r *Recovery) sampleRelays(count int, hasSupplied bool) []*local.Peer {
+	return r.member.SamplePeers(count, func(peer *local.Peer) bool {
+		return peer.IsMember() && r.hasDirectReservation(peer) && r.isRenewalRecent(r.peers.GetState(peer).suppliedAt) == hasSupplied
+	})
 }
 
 // HandleRelayRequest passes on a request of sender, or notes one that sender has passed on.
@@ -75,7 +155,7 @@ func (r *Recovery) HandleRelayRequest(sender *local.Peer, request *wire.Reservat
 		// The request also lists each silent member, so those that reserve rounds for this one go first.
 		targets := m.SamplePeers(maxRelayTargetCount, func(peer *local.Peer) bool { return isTarget(peer) && r.hasDirectReservation(peer) })
 		targets = append(targets, m.SamplePeers(maxRelayTargetCount-len(targets), func(peer *local.Peer) bool { return isTarget(peer) && !r.hasDirectReservation(peer) })...)
-		m.SendStream(&wire.ReservationRelay{Requester: sender.ID, LogNonce: request.LogNonce}, targets...)
+		m.SendStream(&wire.ReservationRelay{Requester: sender.ID, LogNonce: request.LogNonce}, local.FilterPeers(targets, r.admitRelayedSend)...)
 	}
 }
 
@@ -93,13 +173,14 @@ func (r *Recovery) HandleRelayedRenewal(sender *local.Peer, report *protocol.Rou
 	switch {
 	case report.Nonce != 0 || !isMember || !isForMember || report.Member == m.Self.ID || report.MemberSetHash != m.Verifier.MemberSetHash:
 	case report.Requester != m.Self.ID:
-		if report.Member == sender.ID {
-			m.SendStream(report, m.Members[requesterIndex])
+		if requester := m.Members[requesterIndex]; report.Member == sender.ID && r.admitRelayedSend(requester) {
+			m.SendStream(report, requester)
 		}
 	case own.requestedAt == 0 || m.Now.Monotonic > own.requestedAt+relayLifetime || !r.isPastOrCurrentNonce(report.LogNonce):
 	case m.Verifier.VerifyIdentitySignature(index, report.BuildMessage(m.Verifier.NetworkID), report.Signature):
 		if r.fence.AddReservation(report.Member, report.Reservation); report.Reservation.LastRound >= m.Round {
-			own.receivedAt = m.Now.Monotonic
+			own.receivedAt, r.peers.GetState(sender).suppliedAt = m.Now.Monotonic, m.Now.Monotonic
+			r.lastRelayed[m.Members[index]] = signer.Position{SetNumber: m.Verifier.MemberSet.Number, Round: report.Reservation.LastRound}
 		}
 		if r.hasLease {
 			m.Actions.RoundReports = append(m.Actions.RoundReports, report)

@@ -82,7 +82,7 @@ func (r *Recovery) SendReport(result signer.UnloggedResult) {
 	m := r.member
 	recipients := []*local.Peer{m.GetPeer(report.Requester)}
 	for _, relay := range r.registrar.ListRelays(m.Now.Monotonic, report.Requester) {
-		if report.Nonce == 0 && signer.AreNoncesRelated(relay.LogNonce, report.LogNonce) {
+		if report.Nonce == 0 && signer.AreNoncesRelated(relay.LogNonce, report.LogNonce) && r.admitRelayedSend(m.GetPeer(relay.ID)) {
 			recipients = append(recipients, m.GetPeer(relay.ID))
 		}
 	}

@@ -17,15 +17,28 @@ func TestHandoverSeeds(t *testing.T) {
 	runSeeds(t, *firstSeed, (*seedCount+1)/2, selection{memberCount: *memberCount, behaviours: *behaviours, faults: *faults, hasMemberChanges: true})
 }
 
+// Expected failure: every disk has a header that names the next member set, and none has its content.
 func TestKnownIssueLostNamedSetStopsBatches(t *testing.T) {
 	t.Parallel()
-	s := New(selection{memberCount: 4, hasMemberChanges: true}.generateScenario(200466))
-	_, err := s.Run()
-	knownissue.RequireReproduced(t, err != nil)
-	require.Equal(t, PropertyProgress, s.violation.Property, err)
-	for _, m := range s.members {
-		require.True(t, m.processes[0].status.IsAwaitingSet, s.describeMembers())
+	isStalled := func(isLost bool) bool {
+		s := startChangingCluster(t, 1, 0)
+		runUntilBeforeHandover(t, s)
+		for _, m := range s.members {
+			if m.killProcesses(false); isLost {
+				m.disk.membershipState = nil
+			}
+		}
+		if s.checkProgress(); s.violation == nil {
+			return false
+		}
+		require.Equal(t, PropertyProgress, s.violation.Property, s.violation)
+		for _, m := range s.members {
+			require.True(t, m.processes[0].status.IsAwaitingSet, s.describeMembers())
+		}
+		return true
 	}
+	require.False(t, isStalled(false), "control: the disks keep the set")
+	knownissue.RequireReproduced(t, isStalled(true))
 }
 
 func startChangingCluster(t *testing.T, seed uint64, liarCount int, behaviours ...string) *Simulation {

@@ -105,19 +105,39 @@ func TestFloodOfFewLiarsBlocksNoRelay(t *testing.T) {
 	require.Zero(t, s.countMissedSlots(t, 40), s.describeMembers())
 }
 
-// Expected failure: the liars send their requests just before those of the first end, and so use up each honest relay's request budget at the second.
+// The liars send their requests just before those of the first end.
+func TestRequestsOfManyLiarsBlockNoRelay(t *testing.T) {
+	t.Parallel()
+	s, floodedAt := breakRouteInBareQuorum(t, 61, false), time.Duration(0)
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+		if _, isRequest := message.Body.(*wire.ReservationRelay); isRequest && from == s.ends[0].id && s.now > floodedAt {
+			floodedAt = s.now
+			s.floodRelays()
+		}
+		return false
+	}})
+	require.Zero(t, s.countMissedSlots(t, 10))
+}
+
+// forgeRenewals has each liar send relay an invalid renewal for requester.
+func (s brokenRoute) forgeRenewals(relay, requester *member) {
+	for _, liar := range s.liars {
+		renewal := &protocol.RoundReport{MemberSetHash: s.verifier.MemberSetHash, Member: liar.id, Requester: requester.id, LogNonce: 1 << 40}
+		relay.processes[0].scheduleDelivery(liar.id, &wire.Message{Body: renewal})
+	}
+}
+
+// Expected failure: the honest relays pass the liars' renewals on unverified, which uses up their budgets at the first end.
 func TestKnownIssueManyLiarsFloodRelays(t *testing.T) {
 	t.Parallel()
 	countMissedSlots := func(isFlooded bool) uint64 {
-		s, floodedAt := breakRouteInBareQuorum(t, 61, false), time.Duration(0)
-		s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
-			if _, isRequest := message.Body.(*wire.ReservationRelay); isFlooded && isRequest && from == s.ends[0].id && s.now > floodedAt {
-				floodedAt = s.now
-				s.floodRelays()
+		s := breakRouteInBareQuorum(t, 31, false)
+		for _, relay := range s.relays {
+			if isFlooded {
+				s.repeatAttack(7*time.Millisecond, func() { s.forgeRenewals(relay, s.ends[0]) })
 			}
-			return false
-		}})
-		return s.countMissedSlots(t, 10)
+		}
+		return s.countMissedSlots(t, 20)
 	}
 	require.Zero(t, countMissedSlots(false), "control: no flood")
 	knownissue.RequireReproduced(t, countMissedSlots(true) > 0)
@@ -141,15 +161,62 @@ func TestSilentMembersStarveNoRelay(t *testing.T) {
 	require.Zero(t, s.countMissedSlots(t, 60), s.describeMembers())
 }
 
-// Expected failure: the liars reserve rounds for the relays, which then cannot tell them from the other end. TestSilentMembersStarveNoRelay is the control.
-func TestKnownIssueSelectiveLiarsStarveRelays(t *testing.T) {
+// The liars reserve rounds for the relays, which then cannot tell them from the other end.
+func TestSelectiveLiarsStarveNoRelay(t *testing.T) {
 	t.Parallel()
 	s := breakRouteBesideSilentMembers(t, 61, func(route brokenRoute, to protocol.MemberID) bool {
 		return to == route.ends[0].id || to == route.ends[1].id
 	})
-	missedCount := uint64(0)
-	for attempt := 0; attempt < 6 && missedCount == 0; attempt++ {
-		missedCount = s.countMissedSlots(t, 40)
+	require.Zero(t, s.countMissedSlots(t, 80), s.describeMembers())
+}
+
+// breakRouteBetweenSites keeps runningCount members up. Two groups of groupSize have no route to each other, and the rest, with the coordinator, reach both.
+func breakRouteBetweenSites(t *testing.T, memberCount, runningCount, groupSize int, areLinksClosed bool) brokenRoute {
+	s := startHealthyCluster(t, 1, memberCount)
+	coordinator, groups := s.getCoordinator(), make([]int, memberCount)
+	others := s.listMembers(func(m *member) bool { return m != coordinator })
+	for _, m := range others[runningCount-1:] {
+		m.killProcesses(false)
 	}
-	knownissue.RequireReproduced(t, missedCount > 0)
+	for index, m := range others[:2*groupSize] {
+		groups[m.id] = 1 + index/groupSize
+	}
+	repairRoute := s.addFilter(filter{isPartition: areLinksClosed, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+		return groups[from]*groups[to] == 2
+	}})
+	return brokenRoute{Simulation: s, repairRoute: repairRoute}
+}
+
+func TestRelaysBridgeBrokenRouteBetweenSites(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []struct{ memberCount, runningCount, groupSize int }{{16, 11, 5}, {31, 21, 9}, {31, 31, 14}, {61, 41, 18}} {
+		s := breakRouteBetweenSites(t, layout.memberCount, layout.runningCount, layout.groupSize, layout.runningCount < layout.memberCount)
+		require.Zero(t, s.countMissedSlots(t, 20), "%+v\n%s", layout, s.describeMembers())
+	}
+}
+
+// Each liar stays within its budget at the relay, which would exceed the flood limit of the requester if it passed everything on.
+func TestRelayPassesOnNoFloodOfRenewals(t *testing.T) {
+	t.Parallel()
+	s := brokenRoute{Simulation: startHealthyCluster(t, 1, 61)}
+	relay, requester := s.members[0], s.members[1]
+	s.liars = s.members[41:]
+	s.repeatAttack(60*time.Millisecond, func() { s.forgeRenewals(relay, requester) })
+	forwardedCount := 0
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		if _, isRenewal := message.Body.(*protocol.RoundReport); isRenewal && from == relay.id && to == requester.id {
+			forwardedCount++
+		}
+		return false
+	}})
+	s.runFor(10 * time.Second)
+	requireNoViolation(t, s.Simulation)
+	require.Positive(t, forwardedCount)
+	require.Less(t, forwardedCount, 10*16384/61, "expected under the flood limit")
+}
+
+// Expected failure: each member needs all 39 reservations of the other site, through three relays. TestRelaysBridgeBrokenRouteBetweenSites is the control.
+func TestKnownIssueBrokenRouteBetweenLargeSitesStallsBareQuorum(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireReproduced(t, breakRouteBetweenSites(t, 121, 81, 39, false).countMissedSlots(t, 10) > 0)
 }

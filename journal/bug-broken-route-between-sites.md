@@ -1,0 +1,28 @@
+# A broken route between two sites stops batches
+
+Narrowed. Found by a model testing the relays of reservations on real processes. a5c6ce3f, which has no reservations, served every slot.
+
+**How it showed.** Two groups of 9 members had no route to each other, and 3 more reached both. Batches stopped within 10 s, without a restart or a liar. So they did with groups of 14, 14 and 3 and all 31 up.
+
+**Cause.** The relays were built for one pair of members. A requester drew two relays from all direct peers, most of which reached no target, and each relay asked four targets.
+The first request followed the lapse by 0.5 s, which cost the coordinator its role, and few successors reach a quorum. After 8 s the members started recoveries, which need direct replies.
+
+**Fix.** No rule for what counts as a reservation or a witness has changed.
+
+| Change | Without it |
+| --- | --- |
+| A requester keeps the relays that have supplied renewals, and tries 16 others while it is short. A relay asks up to 16 targets. | Every simulated layout of 16 and 31 members stalled. |
+| It asks once its *next* round has been unreserved for 250 ms. | The lapse deposed the coordinator, and layouts with one relay stalled. |
+| It divides the targets among the relays, and omits those whose relayed reservation lasts. | A bare quorum of 121 stalled, and still can. |
+| All peers together may exceed their request budgets by 250 relayed messages a second. | A bare quorum of 61 stalled. |
+
+A relay also passed on every renewal that liars sent it. With 20 of 61 that was 334 frames a second, above the requester's flood limit of 268, so the requester would expel an honest relay.
+The requests and renewals that others cause on one link are now limited to half of that limit.
+
+**What remains.** A bare quorum needs every reservation of the other site. With groups of 36 and 9 relays, one of two simulated runs stalled, and with groups of 90 and 20 relays both did.
+The relays' allowances are the suspected limit; it was not traced. Liars can still [flood the relays](bug-two-machines-sign-in-one-round.md#relayed-renewals), now with forged renewals instead of requests.
+
+**Tests.** `sim.RelaysBridgeBrokenRouteBetweenSites`, `sim.RelayPassesOnNoFloodOfRenewals`, `sim.RequestsOfManyLiarsBlockNoRelay` and `sim.SelectiveLiarsStarveNoRelay`.
+`sim.KnownIssueBrokenRouteBetweenLargeSitesStallsBareQuorum` and `sim.KnownIssueManyLiarsFloodRelays` show the rest.
+
+**Cost.** A member whose reservations are late sends at least 16 requests a second instead of 2, and earlier. Liars can cause up to 250 more signature checks a second at a member that is requesting.
