@@ -12,4 +12,4 @@ a client holds a commit certificate of that header, and an unreachable node the 
 Fetching the set of a header that is only prepared (not built) might have saved this seed, but not four restores at once.
 The manual's remedy, to submit the requests again, was not tried on this run, because the simulator's operators do not apply it.
 
-**Test.** `sim.TestKnownIssueLostNamedSetStopsBatches`.
+**Test.** `sim.TestKnownIssueLostNamedSetStopsBatches` deletes the set from every disk before its handover. It ran that seed until a change to the relays altered its schedule.
