@@ -10,7 +10,7 @@ import (
 
 func (n *node) createObservingService() {
 	n.services.observing = observing.New(observing.Config{
-		Self: n.identity.ID, Logger: n.logger, Trust: n.trust, Stamps: n.stamps, DataDirectory: n.config.DataDirectory, SignHash: n.identity.SignUpload,
+		Self: n.identity.ID, Logger: n.logger, Trust: n.trust, Stamps: n.stamps, DataDirectory: n.config.DataDirectory, StateFiles: n.stateFiles, SignHash: n.identity.SignUpload,
 		Interval: cmp.Or(n.environment.ObservationInterval, observation.DefaultInterval), ReadClock: n.clock.ReadInstant, IsLinked: n.links.IsLinked, SendMessage: n.links.SendMessage,
 	})
 	n.server.AddObservationRoute(n.services.observing.WriteObservations)

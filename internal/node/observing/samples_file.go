@@ -4,11 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-
-	"laketon.example/laketon/internal/atomicfile"
 )
 
 func (service *Service) getSamplesPath() string {
@@ -23,7 +20,7 @@ func (service *Service) saveSamples() {
 	content, err := json.Marshal(append(slices.Clip(service.pending), service.current))
 	service.mutex.Unlock()
 	if err == nil {
-		err = atomicfile.WriteFile(service.getSamplesPath(), content, 0o600)
+		err = service.config.StateFiles.WriteFile(service.getSamplesPath(), content, 0o600)
 	}
 	if err != nil {
 		service.config.Logger.Warn("cannot save the samples for the service report; a restart loses them", "error", err)
@@ -32,7 +29,7 @@ func (service *Service) saveSamples() {
 
 func (service *Service) loadSamples() {
 	var stored []*intervalSamples
-	content, err := os.ReadFile(service.getSamplesPath())
+	content, err := service.config.StateFiles.ReadFile(service.getSamplesPath())
 	if err == nil {
 		err = json.Unmarshal(content, &stored)
 	}

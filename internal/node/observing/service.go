@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/stamp"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/internal/wire"
 )
@@ -43,6 +44,7 @@ type Config struct {
 	Trust         *protocol.TrustStore
 	Stamps        *stamp.Pool
 	DataDirectory string
+	StateFiles    *statefile.Monitor
 	// Interval is a whole number of seconds that divides an hour.
 	Interval    time.Duration
 	ReadClock   func() protocol.Instant

@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observation"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -44,6 +45,21 @@ func TestRestartLosesNoSampledInterval(t *testing.T) {
 		require.Len(t, pending, 1)
 		require.EqualValues(t, 359, pending[0].Members[1].Counts[observation.ColumnLinkedShare])
 	})
+}
+
+func TestDeletedSamplesFileIsRestored(t *testing.T) {
+	config := newTestConfig(t, 4)
+	// The first process writes the file, and the second only reads it.
+	for processIndex := range 2 {
+		config.StateFiles = statefile.NewMonitor(config.Logger)
+		service := New(config)
+		if processIndex == 0 {
+			service.saveSamples()
+		}
+		require.NoError(t, os.Remove(service.getSamplesPath()))
+		config.StateFiles.CheckFiles()
+		require.FileExists(t, service.getSamplesPath())
+	}
 }
 
 func TestDamagedSamplesFileIsIgnored(t *testing.T) {
