@@ -9,3 +9,6 @@ Found by a model that followed the manual as root, with nodes under a service us
 **Fix.** It also tests what operators copy: the handover log, the archive, the approved changes and the observations. It does not test every entry of `data_dir`, which may hold others' files, such as `lost+found`, nor the files inside those directories.
 
 **Test.** `node.CheckRefusesCopiedFileThatNodeCannotWrite`.
+
+**Gaps of that fix**, found by a model testing it: errors other than a missing permission, as on a read-only mount, passed. So did root's `data/evidence` and root's copies inside `approved-changes/`.
+The first two now fail, and an unreadable approved change is a warning. The same test covers them, with a loop of links in place of the mount.

@@ -6,3 +6,5 @@ Found by a model checking recorded histories of nodes that prune.
 - **Cause.** The path to the checkpoint was built before the range was checked, and its error does not tell a pruned batch from a gap.
 - **Fix.** A pruned range is refused first.
 - **Test.** `audit.ExportOfPrunedBatchReportsPruning` fails without the fix.
+- **Without `from`.** A model testing that fix got 404 `invalid range` for a pruned `to` or `checkpoint_batch`, because the default of `from` was later. That is now 410 too, in the same test.
+  `export --data-dir` still calls a pruned batch missing, because a read-only archive reports no pruning.

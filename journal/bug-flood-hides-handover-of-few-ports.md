@@ -10,7 +10,7 @@ Found by a model fixing [the comparison of handovers](bug-first-handover-wins.md
 **Cause.** A flooded honest port and a liar that withholds its page give the same answers: a valid certificate, and no handover. The waiting node had no peer port, so members that had moved could not reach it.
 It therefore had to choose between the two faults by counting the ports.
 
-**Fix.** The node never starts while it lacks a handover whose valid certificate a port has shown. After 10 s it gets that handover in three further ways, none of which needs the liar:
+**Fix.** The node never starts while it lacks a handover whose valid certificate a port has shown, with [one later exception](bug-wait-for-handover-holds-starts.md). After 10 s it gets that handover in three further ways, none of which needs the liar:
 
 - It asks every member.
 - It opens its peer port for queries only, and asks each caller that claims a later member set. Members call so while they have no link to it. Their pages are staged and compared like all others, so a forger that calls gains nothing over one that links.

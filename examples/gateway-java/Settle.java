@@ -116,13 +116,18 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
 
         // The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
         try (var stream = sendRequest("/v1/stream?from_batch=" + ledger.get("next_batch"), null)) {
-            for (int start = settledCount; canPost && start < keys.size(); start += MAX_ENTRY_COUNT) {
-                postPayments(keys.subList(start, Math.min(keys.size(), start + MAX_ENTRY_COUNT)), ledger);
-            }
+            int postedCount = 0;
+            boolean isBetweenBatches = true;
             boolean isSettled = (settledCount == keys.size() || !canPost) && ledger.get("next_batch") > appliedBatch;
             for (long saveTime = System.nanoTime(); !isSettled; ) {
+                // A request could overtake unsettled payments of the previous one if the gateway lost its disk.
+                if (canPost && isBetweenBatches && postedCount <= settledCount && settledCount < keys.size()) {
+                    postedCount = Math.min(keys.size(), settledCount + MAX_ENTRY_COUNT);
+                    postPayments(keys.subList(settledCount, postedCount), ledger);
+                }
                 var line = parseFields(readLine(stream));
-                if (line.get("type").equals("batch")) {
+                isBetweenBatches = line.get("type").equals("batch");
+                if (isBetweenBatches) {
                     ledger.put("next_batch", Long.parseLong(line.get("batch")) + 1);
                     if (settledCount > 0) { // Payments become final in their order, so the ledger has seen each one since the first.
                         ledger.put("first_attempt_batch", ledger.get("next_batch"));
@@ -214,7 +219,8 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
             connection.getOutputStream().write(body.getBytes(UTF_8));
         }
         boolean isStartPruned = connection.getResponseCode() == 410 && path.startsWith("/v1/stream") && !loadLedger().containsKey("next_batch");
-        if (connection.getResponseCode() / 100 == 4 && !isStartPruned) {
+        boolean isProofLate = connection.getResponseCode() == 404 && path.contains("/proof");
+        if (connection.getResponseCode() / 100 == 4 && !isStartPruned && !isProofLate) {
             var problem = connection.getErrorStream();
             exitWithError("HTTP status=" + connection.getResponseCode() + ": " + (problem == null ? "" : new String(problem.readAllBytes(), UTF_8)));
         }

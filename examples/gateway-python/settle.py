@@ -85,13 +85,16 @@ def apply_entry(ledger, entry):
 
 
 def post_payments(gateway, payments, ledger):
-    """With first_attempt_batch=1, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again."""
-    keys = list(payments)
-    for start in range(ledger["settled_count"], len(keys), MAX_ENTRY_COUNT):
-        entries = [{"key": key, "data": payments[key].hex()} for key in keys[start : start + MAX_ENTRY_COUNT]]
-        for state in gateway.fetch_json("/v1/entries", {"entries": entries, "first_attempt_batch": ledger.get("first_attempt_batch", 1)})["entries"]:
-            if state["status"] == "dropped" or state["status"] == "final" and state["batch"] < ledger["next_batch"]:
-                sys.exit(f"key={state['key']} has status={state['status']} batch={state['batch']}, expected an entry from next_batch={ledger['next_batch']} on")
+    """Posts the first MAX_ENTRY_COUNT unsettled payments, and returns the index after them. A further request could overtake these if the gateway lost its disk.
+
+    With first_attempt_batch=1, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again.
+    """
+    keys = list(payments)[ledger["settled_count"] :][:MAX_ENTRY_COUNT]
+    entries = [{"key": key, "data": payments[key].hex()} for key in keys]
+    for state in gateway.fetch_json("/v1/entries", {"entries": entries, "first_attempt_batch": ledger.get("first_attempt_batch", 1)})["entries"]:
+        if state["status"] == "dropped" or state["status"] == "final" and state["batch"] < ledger["next_batch"]:
+            sys.exit(f"key={state['key']} has status={state['status']} batch={state['batch']}, expected an entry from next_batch={ledger['next_batch']} on")
+    return ledger["settled_count"] + len(keys)
 
 
 def settle_payments(gateway, payments, ledger_path):
@@ -116,12 +119,12 @@ def settle_payments(gateway, payments, ledger_path):
 
     # The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
     with gateway.send_request(f"/v1/stream?from_batch={ledger['next_batch']}") as stream:
-        if can_post:
-            post_payments(gateway, payments, ledger)
-        is_settled, save_time = is_complete(), 0
+        is_settled, save_time, posted_count, is_between_batches = is_complete(), 0, 0, True
         while not is_settled:
+            if can_post and is_between_batches and posted_count <= ledger["settled_count"] < len(keys):
+                posted_count = post_payments(gateway, payments, ledger)
             line = json.loads(stream.readline())
-            if line["type"] == "batch":
+            if is_between_batches := line["type"] == "batch":
                 ledger["next_batch"] = line["batch"] + 1
                 if ledger["settled_count"] > 0:  # Payments become final in their order, so the ledger has seen each one since the first.
                     ledger["first_attempt_batch"] = ledger["next_batch"]
@@ -160,7 +163,8 @@ def main():
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             if isinstance(error, urllib.error.HTTPError) and error.code < 500:
                 is_start_pruned = error.code == 410 and "/v1/stream" in error.url and "next_batch" not in load_ledger(ledger_path)
-                if not is_start_pruned:
+                is_proof_late = error.code == 404 and "/proof" in error.url
+                if not is_start_pruned and not is_proof_late:
                     sys.exit(f"{error}: {error.read().decode()}")
             print(f"retrying after: {error!r}", file=sys.stderr)
             time.sleep(1)

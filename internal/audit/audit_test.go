@@ -284,6 +284,8 @@ type retainedHistory struct {
 	lastPrunedBatch uint64
 }
 
+func (history retainedHistory) GetOldestBatch() uint64 { return history.lastPrunedBatch + 1 }
+
 func (history retainedHistory) CheckRange(from, to uint64) error {
 	if from <= history.lastPrunedBatch {
 		return archive.ErrPruned
@@ -297,6 +299,10 @@ func TestExportOfPrunedBatchReportsPruning(t *testing.T) {
 	for _, checkpointBatch := range []uint64{0, 40, 100} {
 		_, err := audit.PrepareExport(t.Context(), source, document.ExportRequest{FromBatch: 10, ToBatch: 10, CheckpointBatch: checkpointBatch})
 		assert.ErrorIs(t, err, archive.ErrPruned, "checkpointBatch=%d", checkpointBatch)
+	}
+	for _, request := range []document.ExportRequest{{ToBatch: 10}, {CheckpointBatch: 10}} {
+		_, err := audit.PrepareExport(t.Context(), source, request)
+		assert.ErrorIs(t, err, archive.ErrPruned, "request=%+v", request)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/evidencelog"
@@ -71,6 +72,9 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	if findings.Fork != nil && request.CheckpointBatch == 0 {
 		return MarkRefusal(fmt.Errorf("--data-dir: a fork at batch %d is recorded in %s, so its certificates may be of either branch; to export this branch, pass --checkpoint-batch",
 			findings.Fork.Second.Header.Batch, dataDirectory))
+	}
+	if members.HasStoredDispute(dataDirectory) && request.CheckpointBatch == 0 {
+		return MarkRefusal(fmt.Errorf("--data-dir: the handovers in %s are disputed, so its history may be forged with retired keys; to export it anyway, pass --checkpoint-batch", dataDirectory))
 	}
 	for _, proof := range findings.Proofs {
 		source.Evidence = append(source.Evidence, proof.Evidence)

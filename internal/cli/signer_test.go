@@ -34,6 +34,18 @@ func (o *memberOperator) startService(commandLine string) (killProcess func()) {
 	return killProcess
 }
 
+// listSignerSteps returns the manual's commands that create the certificates, move the keys and add a standby.
+func listSignerSteps(t *testing.T) []string {
+	page, err := os.ReadFile("../../docs/operating.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(page), "## Remote signer\n")
+	blocks := slices.DeleteFunc(strings.Split(section, "```"), func(block string) bool { return !strings.HasPrefix(block, "sh\n") })[:3]
+	for index, block := range blocks {
+		blocks[index] = strings.TrimPrefix(block, "sh\n")
+	}
+	return blocks
+}
+
 func TestDocumentedSignerRotatesKeysAndFailsOver(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("openssl"); err != nil {
@@ -44,14 +56,8 @@ func TestDocumentedSignerRotatesKeysAndFailsOver(t *testing.T) {
 	primary, standbyAddresses := o.Members[1].Config, o.drawAddresses()
 	_, signerPort, _ := net.SplitHostPort(o.drawAddresses().Peer)
 	examples := listShellExamples(t, "operating.md", "### Start the signer and its nodes")
-	page, err := os.ReadFile("../../docs/operating.md")
-	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(page), "## Remote signer\n")
-	blocks := slices.DeleteFunc(strings.Split(section, "```"), func(block string) bool { return !strings.HasPrefix(block, "sh\n") })[:3]
 	script := fmt.Sprintf("ln -s %q acme; cp %q acme/; cp acme/genesis.json .\n", filepath.Dir(o.Members[1].ConfigFile), o.GenesisFile)
-	for _, block := range blocks {
-		script += strings.TrimPrefix(block, "sh\n")
-	}
+	script += strings.Join(listSignerSteps(t), "")
 	// All three share this machine.
 	script += fmt.Sprintf("sed -i 's/%s/%s/; s/%s/%s/' standby/config.toml\n", primary.PeerListenAddress, standbyAddresses.Peer, primary.APIListenAddress, standbyAddresses.API)
 	runShell(t, o.directory, strings.NewReplacer("signer.acme.example", "localhost", ":7002", ":"+signerPort, "standby.acme.example:7000", standbyAddresses.Peer).Replace(script))
@@ -77,6 +83,17 @@ func TestDocumentedSignerRotatesKeysAndFailsOver(t *testing.T) {
 	require.Contains(t, runShell(t, o.directory, "laketon recover --accept-risk --config signer/signer.toml"), "start the signer")
 	o.startService(commandLines[0])
 	o.requireVoteOf(4, 3)
+}
+
+func TestDocumentedSignerAndStandbyGetSetNumberFile(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runShell(t, directory, `mkdir -p acme/data signer/data standby
+cd acme && touch online-keys.json votes.log data/votes.log genesis.json api-token config.toml member.set && cd ..
+`+strings.Join(listSignerSteps(t)[1:], ""))
+	for _, name := range []string{"acme", "signer", "standby"} {
+		require.FileExists(t, filepath.Join(directory, name, "member.set"))
+	}
 }
 
 func TestFirmJoinsWithRemoteSigner(t *testing.T) {

@@ -31,6 +31,11 @@ func TestCommandsOnStoredHistory(t *testing.T) {
 		require.Regexp(t, `(?s)a fork at batch 1 is recorded.*status=1.*wrote batches 1 to 1`, runShell(t, directory, `laketon export --data-dir forked --out a.bundle || echo status=$?
 laketon export --data-dir forked --checkpoint-batch 1 --out a.bundle`))
 	})
+	t.Run("export refuses disputed handovers", func(t *testing.T) {
+		require.Regexp(t, `(?s)are disputed.*status=1.*wrote batches 1 to 1`, runShell(t, directory, `cp -a data disputed && touch disputed/handovers.disputed
+laketon export --data-dir disputed --out b.bundle || echo status=$?
+laketon export --data-dir disputed --checkpoint-batch 1 --out b.bundle`))
+	})
 	t.Run("check does not count pruned batches", func(t *testing.T) {
 		stored, err := archive.Open(filepath.Join(member.Config.DataDirectory, archive.DirectoryName), archive.Options{NetworkID: member.Client.GetTrustStore().GetLatestVerifier().NetworkID})
 		require.NoError(t, err)

@@ -195,6 +195,10 @@ func (c *setupChecker) checkHistory() (string, error) {
 	} else if findings.Fork != nil {
 		return "", errors.New("the node has recorded a fork, and stays halted")
 	}
+	// Only a running node can resolve a dispute, so this is no failure.
+	if members.HasStoredDispute(c.config.DataDirectory) {
+		return "", newWarning("the handovers are disputed, so the node serves no certificates until the members confirm them; compare member.set with other members'")
+	}
 	directory := filepath.Join(c.config.DataDirectory, archive.DirectoryName)
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return "no archive yet", nil
@@ -237,9 +241,18 @@ func checkWritable(path string) error {
 
 // checkDataDirectory also examines what operators copy into directory from a backup or another node, often as root.
 func checkDataDirectory(directory string) (string, error) {
-	for _, name := range []string{handoverlog.FileName, archive.DirectoryName, members.ApprovedChangesDirectoryName, observing.DirectoryName} {
+	for _, name := range []string{handoverlog.FileName, archive.DirectoryName, members.ApprovedChangesDirectoryName, observing.DirectoryName, evidencelog.DirectoryName} {
 		if err := checkWritable(filepath.Join(directory, name)); errors.Is(err, fs.ErrPermission) {
 			return "", fmt.Errorf("%w; give %s to the node's user with chown -R", err, directory)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+	}
+	approvedPath := filepath.Join(directory, members.ApprovedChangesDirectoryName)
+	names, _ := fs.Glob(os.DirFS(approvedPath), "*.json") // The pattern is valid.
+	for _, name := range names {
+		if err := unix.Access(filepath.Join(approvedPath, name), unix.R_OK); errors.Is(err, fs.ErrPermission) {
+			return "", newWarning("%s in %s is not readable, so its approvals count as lost; give %s to the node's user with chown -R", name, approvedPath, directory)
 		}
 	}
 	return checkDirectory(directory, true)

@@ -30,7 +30,7 @@ func TestCheckRefusesCopiedFileThatNodeCannotWrite(t *testing.T) {
 
 	require.NoError(t, os.WriteFile("notes.txt", nil, 0o444))
 	require.NotEqual(t, VerdictFailed, getResult().Verdict)
-	for _, name := range []string{"handovers.log", "approved-changes", "observations", "archive"} {
+	for _, name := range []string{"handovers.log", "approved-changes", "observations", "archive", "evidence"} {
 		if filepath.Ext(name) == "" {
 			require.NoError(t, os.Mkdir(name, 0o555))
 		} else {
@@ -42,4 +42,10 @@ func TestCheckRefusesCopiedFileThatNodeCannotWrite(t *testing.T) {
 		require.NoError(t, os.Chmod(name, 0o777))
 		require.NotEqual(t, VerdictFailed, getResult().Verdict, name)
 	}
+	require.NoError(t, os.WriteFile("approved-changes/0-a.json", nil, 0))
+	require.Contains(t, getResult().Detail, "0-a.json in approved-changes is not readable")
+	// ELOOP stands for the errors other than EACCES, such as EROFS.
+	require.NoError(t, os.Remove("archive"))
+	require.NoError(t, os.Symlink("archive", "archive"))
+	require.Equal(t, VerdictFailed, getResult().Verdict)
 }

@@ -54,3 +54,14 @@ func TestCheckOfNodeWithSignerNeedsDirectoryOfSetNumberFile(t *testing.T) {
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	require.False(t, hasFailed())
 }
+
+func TestCheckWarnsOfDisputedHandovers(t *testing.T) {
+	t.Parallel()
+	checker := &setupChecker{node: &node{config: &config.Config{DataDirectory: t.TempDir()}}}
+	_, err := checker.checkHistory()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(checker.config.DataDirectory, "handovers.disputed"), nil, 0o600))
+	_, err = checker.checkHistory()
+	require.ErrorAs(t, err, new(warningError))
+	require.ErrorContains(t, err, "disputed")
+}

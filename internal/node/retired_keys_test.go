@@ -360,3 +360,23 @@ func TestKnownIssueLiarHoldsStartWithoutRouteToHonestPort(t *testing.T) {
 	require.Eventually(t, func() bool { return callCount.Load() >= 5 }, time.Minute, 50*time.Millisecond)
 	knownissue.RequireReproduced(t, !hasOpenedLinks.Load())
 }
+
+// Expected failure: a former member has no links, on which alone digests are compared (journal/bug-leaver-stays-disputed.md).
+// TestPeersResolveStoredDispute is the control.
+func TestKnownIssueLeaverStaysDisputed(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 5, nodetest.GetParameters())
+	leaver := cluster.Members[4]
+	applyFirstChange(t, cluster, protocol.Change{Leaving: []protocol.MemberID{leaver.ID}})
+	cluster.WaitForStatus(4, func(status *document.Status) bool { return status.Reason == "not_a_member" && status.PeerCount == 0 })
+	cluster.StopMember(4)
+	require.NoError(t, os.WriteFile(filepath.Join(leaver.Config.DataDirectory, "handovers.disputed"), nil, 0o600))
+	cluster.StartMember(4)
+	cluster.WaitForStatus(4, func(*document.Status) bool { return true })
+	cluster.WaitForProgress(0, 20)
+	_, err := leaver.Client.GetBatch(t.Context(), 1)
+	if err != nil {
+		require.ErrorContains(t, err, "serves no certificates")
+	}
+	knownissue.RequireReproduced(t, err != nil)
+}

@@ -142,7 +142,7 @@ func (n *node) buildMembersConfig(offenders *admission.Offenders, canVote func()
 	return members.Config{
 		StateFiles: n.stateFiles,
 		Logger:     n.logger, Trust: n.trust, Clock: n.clock, Identity: n.identity, Links: n.links, Engine: n.engine, Handovers: n.handovers,
-		GenesisAddresses: n.genesis.ListAddresses(), Offenders: offenders, CanVote: canVote,
+		GenesisAddresses: n.genesis.ListAddresses(), Offenders: offenders, CanVote: canVote, AddSignerHandovers: n.addSignerHandovers,
 		HandleSuspectedFork: func(fork *evidence.Fork) { n.services.evidence.HandleSuspectedFork(fork) },
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/node/failover"
 	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/node/signing"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer/remote"
 )
 
@@ -112,6 +113,16 @@ func (n *node) restartWithSigner(ctx context.Context) {
 		if _, err := n.signerClient.ListIdentities(); err == nil {
 			n.cancelRun(errSignerReturned)
 		}
+	}
+}
+
+// addSignerHandovers adds those of the remote signer to trust, if one is connected.
+func (n *node) addSignerHandovers(trust *protocol.TrustStore) {
+	if n.signerClient == nil {
+		return
+	}
+	if session := n.signerClient.GetStatus().Session; session != nil {
+		_, _ = session.FollowChain(trust, 0) // The fetch calls again while it lacks a handover.
 	}
 }
 

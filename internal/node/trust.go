@@ -40,14 +40,11 @@ func (n *node) loadTrustStore() (err error) {
 	return err
 }
 
-// maxTrustedHeadAge is the age of the latest stored batch up to which a node opens its links without asking for handovers first.
-const maxTrustedHeadAge = time.Minute
-
 // fetchMissedHandovers precedes the first link, which the holders of a retired key could open before any current member does.
 func (n *node) fetchMissedHandovers(ctx context.Context) error {
 	latest, err := n.archive.ReadLatestRun(archive.MaxBatch, 1)
 	if err != nil || n.hasAwaitedAdmission ||
-		len(latest) > 0 && n.environment.ReadWallClock().Sub(time.UnixMilli(latest[0].Header.TimeUnixMillis)).Abs() <= maxTrustedHeadAge {
+		len(latest) > 0 && n.environment.ReadWallClock().Sub(time.UnixMilli(latest[0].Header.TimeUnixMillis)).Abs() <= members.MaxTrustedHeadAge {
 		return err
 	}
 	return n.fetchHandovers(ctx, n.services.membership)

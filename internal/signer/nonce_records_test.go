@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer/signertest"
 )
@@ -142,6 +143,13 @@ func TestInterruptedUpgradeIsHarmless(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Expected failure: only the ids below MaxMemberCount get an empty record (journal/bug-joiner-lacks-matches-after-moves.md).
+func TestKnownIssueHighMemberIDHasNoEmptyRecord(t *testing.T) {
+	records := loadReleasedMachine(t).startSigner(t).GetNonceRecords()
+	require.Equal(t, RecordEmpty, records.GetRecord(protocol.MaxMemberCount-1), "control")
+	knownissue.RequireReproduced(t, records.GetRecord(protocol.MaxMemberCount) == RecordUnknown)
 }
 
 // Member 1 has a recorded nonce. No loss may make its record empty again, because that matches a stale marker.

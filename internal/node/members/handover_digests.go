@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -20,6 +21,12 @@ const disputeFileName = "handovers.disputed"
 
 // disputeWriteInterval separates the attempts to write or remove that file.
 const disputeWriteInterval = 250 * time.Millisecond
+
+// HasStoredDispute reports whether the node of dataDirectory has an unresolved dispute of its handovers.
+func HasStoredDispute(dataDirectory string) bool {
+	_, err := os.Lstat(filepath.Join(dataDirectory, disputeFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
 
 // digestComparison finds a handover that retired keys have forged to an authentic member set. That set's hash does not
 // cover its handover, so its certificates and links work with either one. Only its members can tell which they trust.

@@ -32,6 +32,8 @@ const (
 	maxFetchDelay = 100 * time.Millisecond
 	// maxRefetchDelay is that bound while a certified handover is missing.
 	maxRefetchDelay = 500 * time.Millisecond
+	// MaxTrustedHeadAge is the age of a node's latest batch up to which it opens its links without asking for handovers first.
+	MaxTrustedHeadAge = time.Minute
 )
 
 // handoverSource is a peer port that has supplied the handovers up to setNumber.
@@ -61,23 +63,30 @@ func (service *Service) FetchHandovers(ctx context.Context, openPort PortOpener)
 	defer service.lockManager()()
 	var sources []*handoverSource
 	err := service.trust.AddAtomically(func(staged *protocol.TrustStore) error {
-		known, offers := sampleSources(service.manager, service.trust), newOfferedSources(staged)
-		warnings, hasAskedAll := rate.Sometimes{Interval: fetchTimeout}, false
+		known, offers, listed := sampleSources(service.manager, service.trust), newOfferedSources(staged), make(listedSources)
+		warnings, hasAskedAll, startUnixMillis := rate.Sometimes{Interval: fetchTimeout}, false, service.clock.ReadInstant().GetUnixMillis()
 		for deadline := time.Now().Add(fetchTimeout); ; channels.WaitForDelay(ctx, rand.N(maxRefetchDelay)) {
 			previousCount := len(staged.ListHandovers())
-			sources = slices.Concat(known, offers.listSources())
+			sources = listed.appendSources(slices.Concat(known, offers.listSources()), known)
 			if err := cmp.Or(fetchAndCompare(ctx, staged, sources), ctx.Err()); err != nil {
 				return err
 			}
 			holders := listMissingHandoverHolders(staged, sources)
-			if len(holders) == 0 {
+			if len(holders) == 0 || hasCurrentHandover(staged, startUnixMillis, service.clock.ReadInstant().GetUnixMillis()) {
 				return nil
+			}
+			// No member calls a standby. The next pass compares the signer's handovers with the sources.
+			if fetched := staged.GetLatestVerifier(); service.addSignerHandovers != nil {
+				if service.addSignerHandovers(staged); staged.GetLatestVerifier() != fetched {
+					continue
+				}
 			}
 			warnings.Do(func() {
 				service.logger.Warn("this node waits for a handover of which peers have supplied only the certificate; if that lasts, list current members in bootstrap_addresses", "addresses", holders)
 			})
 			switch {
 			case hasAskedAll:
+				listed.addRecords(sources, staged.GetLatestVerifier().MemberSet, offers.firstSetNumber)
 				addHandoverToNamedSet(staged, sources, service.manager)
 			case isFetchProgressing(len(staged.ListHandovers())-previousCount, len(holders), len(sources)):
 				deadline = time.Now().Add(fetchTimeout)
@@ -103,6 +112,17 @@ func (service *Service) FetchHandovers(ctx context.Context, openPort PortOpener)
 		}
 	}
 	return nil
+}
+
+// hasCurrentHandover reports whether the latest handover of trust is dated between startUnixMillis and nowUnixMillis, and within MaxTrustedHeadAge.
+// The node then lacks no more than one that starts without a fetch. With a short epoch, a slow source could otherwise show a further handover in each pass.
+func hasCurrentHandover(trust *protocol.TrustStore, startUnixMillis, nowUnixMillis int64) bool {
+	handovers := trust.ListHandovers()
+	if len(handovers) == 0 {
+		return false
+	}
+	unixMillis := handovers[len(handovers)-1].Certificate.Header.TimeUnixMillis
+	return max(startUnixMillis, nowUnixMillis-MaxTrustedHeadAge.Milliseconds()) <= unixMillis && unixMillis <= nowUnixMillis
 }
 
 // isFetchProgressing reports whether a pass that has added addedCount handovers extends the deadline, as in a long history. A minority needs a full page for that.

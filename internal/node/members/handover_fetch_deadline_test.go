@@ -1,6 +1,7 @@
 package members
 
 import (
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/node/core"
@@ -118,4 +120,92 @@ func TestFetchAsksAllMembersBeforeItGivesUpHandover(t *testing.T) {
 	trust := held.CopyUpTo(0)
 	require.NoError(t, newFetchingService(trust, addresses).FetchHandovers(t.Context(), new(countedPort).openPort))
 	require.NotNil(t, trust.GetHandover(1))
+}
+
+// Handover 1 happens during the fetch, and a faulty port shows the certificate of the next one.
+func TestHandoverDuringFetchEndsWait(t *testing.T) {
+	t.Parallel()
+	held, addresses := buildHandovers(2, 0).Trust, make([]protocol.AddressRecord, 4)
+	var unixMillis atomic.Int64
+	unixMillis.Store(held.GetHandover(1).Certificate.Header.TimeUnixMillis - 1)
+	for index := range 3 {
+		addresses[index].Address = serveSource(t, held, func(codec.Value) []byte {
+			unixMillis.Store(held.GetHandover(2).Certificate.Header.TimeUnixMillis)
+			return codec.Encode(&wire.Directory{Handovers: []protocol.Handover{*held.GetHandover(1)}})
+		}).address
+	}
+	addresses[3].Address = serveCertificates(t, held)[0].address
+	service := newFetchingService(held.CopyUpTo(0), addresses)
+	service.clock.ReadWallClock = func() time.Time { return time.UnixMilli(unixMillis.Load()) }
+	ctx, cancel := context.WithTimeout(t.Context(), 3*fetchTimeout)
+	defer cancel()
+	require.NoError(t, service.FetchHandovers(ctx, new(countedPort).openPort))
+	require.Len(t, service.trust.ListHandovers(), 1)
+}
+
+func TestOnlyRecentHandoverDuringFetchIsCurrent(t *testing.T) {
+	trust, maxAgeMillis := buildHandovers(1, 0).Trust, MaxTrustedHeadAge.Milliseconds()
+	unixMillis := trust.GetHandover(1).Certificate.Header.TimeUnixMillis
+	require.True(t, hasCurrentHandover(trust, unixMillis, unixMillis+maxAgeMillis))
+	require.False(t, hasCurrentHandover(trust, unixMillis, unixMillis+maxAgeMillis+1), "it is too old")
+	require.False(t, hasCurrentHandover(trust, unixMillis+1, unixMillis+1), "it precedes the fetch")
+	require.False(t, hasCurrentHandover(trust, 0, unixMillis-1), "it is in the future")
+	require.False(t, hasCurrentHandover(trust.CopyUpTo(0), unixMillis, unixMillis))
+}
+
+// Expected failure: the six queries of the search take over fetchTimeout in all (journal/bug-slow-search-hides-handover.md).
+func TestKnownIssueSlowSearchHidesHandover(t *testing.T) {
+	t.Parallel()
+	const heldCount = 62
+	ahead := buildHandovers(heldCount+1, 0).Trust
+	countHolders := func(delay time.Duration) int {
+		trust, sources := ahead.CopyUpTo(heldCount), []*handoverSource{serveSource(t, ahead, func(decoded codec.Value) []byte {
+			request, isHandoverRequest := decoded.(*wire.HandoverRequest)
+			if !isHandoverRequest {
+				return nil
+			}
+			time.Sleep(delay)
+			return codec.Encode(membership.BuildHandoverResponse(ahead, request.MaxNumber))
+		})}
+		require.NoError(t, fetchAndCompare(t.Context(), trust, sources))
+		return len(listMissingHandoverHolders(trust, sources))
+	}
+	require.Equal(t, 1, countHolders(0), "control")
+	knownissue.RequireReproduced(t, countHolders(fetchTimeout/6+50*time.Millisecond) == 0)
+}
+
+// Member 1 has moved, which only the page of a member without the handover says. Member 3 withholds its page.
+func TestFetchAsksAddressesInPages(t *testing.T) {
+	t.Parallel()
+	network, held, addresses := buildHandovers(0, 0), buildHandovers(1, 0).Trust, make([]protocol.AddressRecord, 4)
+	moved := serveSource(t, held, func(codec.Value) []byte {
+		return codec.Encode(&wire.Directory{Handovers: []protocol.Handover{*held.GetHandover(1)}})
+	})
+	page := codec.Encode(&wire.Directory{Addresses: []wire.MemberAddress{{Member: 1, Record: network.Keys[1].SignAddress(moved.address, 2)}}})
+	addresses[2].Address = serveSource(t, held, func(codec.Value) []byte { return page }).address
+	addresses[3].Address = serveCertificates(t, held)[0].address
+	ctx, cancel := context.WithTimeout(t.Context(), 6*fetchTimeout)
+	defer cancel()
+	require.NoError(t, newFetchingService(network.Trust, addresses).FetchHandovers(ctx, new(countedPort).openPort))
+	require.NotNil(t, network.Trust.GetHandover(1))
+}
+
+func TestListedSourcesKeepOneSignedAddressPerMember(t *testing.T) {
+	network, listed := buildHandovers(0, 0), make(listedSources)
+	addRecord := func(record protocol.AddressRecord) string {
+		page := &wire.Directory{Addresses: []wire.MemberAddress{{Member: 1, Record: record}}}
+		listed.addRecords([]*handoverSource{{page: page}}, network.Verifier.MemberSet, 0)
+		sources := listed.appendSources(nil, nil)
+		require.Len(t, sources, 1)
+		return sources[0].address
+	}
+	require.Equal(t, "a:2", addRecord(network.Keys[1].SignAddress("a:2", 2)))
+	require.Equal(t, "a:2", addRecord(network.Keys[1].SignAddress("a:1", 1)), "the sequence is lower")
+	require.Equal(t, "a:2", addRecord(network.Keys[2].SignAddress("a:3", 3)), "the key is another member's")
+	altered := network.Keys[1].SignAddress("a:3", 3)
+	altered.Sequence++
+	require.Equal(t, "a:2", addRecord(altered), "the signature is invalid")
+	require.Equal(t, "a:3", addRecord(network.Keys[1].SignAddress("a:3", 3)))
+	listed[1].source.certificate = new(protocol.LeaderCertificate)
+	require.Equal(t, "a:3", addRecord(network.Keys[1].SignAddress("a:4", 4)), "the port has shown a certificate")
 }

@@ -51,6 +51,7 @@ type Service struct {
 	engine              *core.EngineHandle
 	handleSuspectedFork func(*evidence.Fork)
 	isHistoryDisputed   *atomic.Bool
+	addSignerHandovers  func(*protocol.TrustStore)
 
 	claimQuota *admission.Quota
 	// events bounds each peer's messages. Its calls run on the service's goroutine.
@@ -105,6 +106,8 @@ type Config struct {
 	HandleSuspectedFork func(*evidence.Fork)
 	// IsHistoryDisputed is set by the service. It is nil for a node that waits for its admission.
 	IsHistoryDisputed *atomic.Bool
+	// AddSignerHandovers, which may be nil, is a further source of FetchHandovers.
+	AddSignerHandovers func(*protocol.TrustStore)
 }
 
 // New returns the service of a member. It precedes the voting loop.
@@ -130,7 +133,8 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
 		events:     core.NewInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
 		digests: digestComparison{trust: config.Trust, self: config.Identity.ID}, isHistoryDisputed: config.IsHistoryDisputed,
-		applicantKey: applicantKey, readinessWarnings: rate.Sometimes{Interval: 10 * time.Second},
+		addSignerHandovers: config.AddSignerHandovers,
+		applicantKey:       applicantKey, readinessWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	service.failureReports.Interval = time.Second / claimRate
 	changes, err := openChangeArchive(config.StateFiles, settings.DataDirectory)
