@@ -210,9 +210,16 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 	if draining != nil && (order.draining == nil || order.draining.Address != draining.Address) {
 		gateway.Logger.Info("this gateway holds its entries until an earlier one has delivered its own", "earlier_peer_address", draining.Address)
 	}
-	// The process that has abandoned it may have ended before the record expired.
-	if last := order.draining; last != nil && last.GetStartBatch() <= order.settledBatch && last.Address != own.Address && slices.Contains(records.Expired, *last) {
-		gateway.abandonGateway(*last)
+	isAbandoned := func(held peer.Record) bool {
+		return held.GetStartBatch() <= order.settledBatch && held.Address != own.Address
+	}
+	// The process that has abandoned them may have ended before their records expired.
+	if last := order.draining; last != nil && isAbandoned(*last) && slices.Contains(records.Expired, *last) {
+		for _, held := range records.Expired {
+			if held.MayHaveEntries() && isAbandoned(held) {
+				gateway.abandonGateway(held)
+			}
+		}
 	}
 	order.draining = draining
 	if !isAbandoning && (draining != nil || len(order.predecessors) > 0 || !order.hasRefreshed) {
@@ -224,9 +231,6 @@ func (gateway *gateway) settleEarlierGateways(state *recordState, records peer.O
 	}
 	if gateway.Peers.SetSettledBatch(order.settledBatch); !isAbandoning {
 		return
-	}
-	isAbandoned := func(held peer.Record) bool {
-		return held.GetStartBatch() <= order.settledBatch && held.Address != own.Address
 	}
 	for _, held := range slices.Concat(order.predecessors, slices.DeleteFunc(records.Expired, func(held peer.Record) bool { return !held.MayHaveEntries() })) {
 		if isAbandoned(held) {

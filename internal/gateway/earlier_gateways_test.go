@@ -828,27 +828,37 @@ func TestLateReportReplacesNoDrainingRecordOfLaterProcess(t *testing.T) {
 }
 
 func TestAbandonmentOfDrainingGatewayOutlastsEarlyRestart(t *testing.T) {
-	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		first := c.firms[3]
-		second := first.addGateway(c.TempDir())
-		third := second.addGateway(c.TempDir())
-		c.startAndWait(c.firms...)
-		first.postBacklog("a")
-		c.startAndWait(second)
-		first.stopGateway()
-		for _, second.config.AbandonsEarlierGateways = range []bool{true, false} {
-			second.stopGateway()
-			c.startAndWait(second)
-			time.Sleep(16 * period)
-		}
-		second.postKey("second")
-		second.waitForEmptyQueue()
-		time.Sleep(4 * period)
-		second.stopGateway()
-		c.startAndWait(third)
-		third.postKey("third")
-		third.waitForEmptyQueue()
-	})
+	for _, drainingCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("drainingCount=", drainingCount), func(t *testing.T) {
+			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+				latest := c.firms[3]
+				c.startAndWait(c.firms...)
+				var draining []*firm
+				for index := range drainingCount {
+					latest.postBacklog(fmt.Sprint(index, "-"))
+					draining, latest = append(draining, latest), latest.addGateway(c.TempDir())
+					c.startAndWait(latest)
+				}
+				for _, f := range draining {
+					require.NotZero(c, f.getStatus().PendingCount)
+					f.stopGateway()
+				}
+				next := latest.addGateway(c.TempDir())
+				for _, latest.config.AbandonsEarlierGateways = range []bool{true, false} {
+					latest.stopGateway()
+					c.startAndWait(latest)
+					time.Sleep(16 * period)
+				}
+				latest.postKey("latest")
+				latest.waitForEmptyQueue()
+				time.Sleep(4 * period)
+				latest.stopGateway()
+				c.startAndWait(next)
+				next.postKey("next")
+				next.waitForEmptyQueue()
+			})
+		})
+	}
 }
 
 func TestAbandonmentCoversGatewayThatPeersNameLate(t *testing.T) {

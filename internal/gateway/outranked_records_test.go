@@ -141,3 +141,42 @@ func TestFormerGatewayAtSameAddressReplacesNoDrainingRecord(t *testing.T) {
 		c.checkDrain(second, latest, expected)
 	})
 }
+
+// drainRestoredGateway restores a backup from before a restart, whose gateway then drains with the rank of the backup while spare waits for its address.
+func (c *cluster) drainRestoredGateway() (restored, spare *firm) {
+	restored = c.firms[3]
+	spare = restored.addGateway(c.TempDir())
+	c.startAndWait(c.firms...)
+	restored.postBacklog("a")
+	backup := restored.copyDisk()
+	restored.stopGateway()
+	c.startAndWait(restored)
+	restored.stopGateway()
+	restored.config.DataDirectory = backup
+	for _, f := range []*firm{spare, restored} {
+		f.startGateway()
+		time.Sleep(4 * period)
+	}
+	require.NotZero(c, restored.getStatus().PendingCount)
+	spare.stopGateway()
+	spare.startGateway()
+	c.waitUntil("the restored gateway has drained", func() bool { return restored.getStatus().PendingCount == 0 })
+	time.Sleep(20 * period)
+	require.Equal(c, document.GatewaySuperseded, restored.getStatus().State)
+	return restored, spare
+}
+
+func TestKnownIssueDrainedBackupIsAwaitedUntilItStops(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		_, spare := c.drainRestoredGateway()
+		knownissue.RequireReproduced(t, !spare.isReady())
+	})
+}
+
+func TestStopOfDrainedBackupReleasesSuccessor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		restored, spare := c.drainRestoredGateway()
+		restored.stopGateway()
+		c.waitUntil("the spare is ready", spare.isReady)
+	})
+}

@@ -242,8 +242,10 @@ func (gateway *gateway) reportStop(ctx context.Context) {
 	if _, _ = gateway.Queue.AddEntries(ctx, nil, nil); hasEntries() {
 		return
 	} else if last.Role == peer.RoleDrained {
-		gateway.Peers.AnnounceRecord(ctx, last)
-		return
+		// A record with an earlier rank, as that of a backup, does not cover the processes at this address since then.
+		if gateway.Peers.AnnounceRecord(ctx, last); last.ProcessID == report.ProcessID {
+			return
+		}
 	}
 	gateway.removeSoleMarker()
 	// The node signs one record for each batch, and another gateway of the member may have asked first.
