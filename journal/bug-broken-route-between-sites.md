@@ -22,6 +22,9 @@ The requests and renewals that others cause on one link are now limited to half 
 **What remains.** A bare quorum needs every reservation of the other site. With groups of 36 and 9 relays, one of two simulated runs stalled, and with groups of 90 and 20 relays both did.
 The relays' allowances are the suspected limit; it was not traced. Liars can still [flood the relays](bug-two-machines-sign-in-one-round.md#relayed-renewals), now with forged renewals instead of requests.
 
+One real run of 9, 9 and 3 on loaded cores had no batch in its last 11 s, while rounds went on; three on idle cores served every slot. Its cause was not recorded.
+In the simulator, a coordinator that loses its role costs 5 to 23 s in such layouts, until another reaches both sites. That is the same without reservations.
+
 **Tests.** `sim.RelaysBridgeBrokenRouteBetweenSites`, `sim.RelayPassesOnNoFloodOfRenewals`, `sim.RequestsOfManyLiarsBlockNoRelay` and `sim.SelectiveLiarsStarveNoRelay`.
 `sim.KnownIssueBrokenRouteBetweenLargeSitesStallsBareQuorum` and `sim.KnownIssueManyLiarsFloodRelays` show the rest.
 

@@ -21,3 +21,6 @@ An outage and an abrupt slowdown give the same first samples, so each rule that 
 **Not built.** A member could double its timeout after each premature skip vote, but lying coordinators can cause those, and would stretch their own rounds. Ignoring the samples would stall a network that really is that slow.
 
 **Test.** `sim.KnownIssueBareQuorumResumesLateAfterPauses`. Two pauses of 4 s leave a gap of up to 13 s, and one leaves none.
+
+**Without pauses.** Handover seed 200645 with 4 members, at 4fbf1c9d, had repeated restarts and disk failures, and then a `recover`. Two members had phase timeouts of 1.4 and 2 s, and the recovered one 250 ms.
+One round took 9 s, and the batches resumed just after the limit of 24 s. How those timeouts grew was not traced.
