@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -109,6 +110,24 @@ func TestKnownIssueMissingMatchStallsBareQuorum(t *testing.T) {
 	s.runFor(time.Second)
 	s.members[0].ensureProcess()
 	knownissue.RequireReproduced(t, isStalledUntilRecover(t, s.members[0]))
+}
+
+// Member 0 is neither restarted nor cut off. It starts a recovery for its lack of reservations, while member 1 is down and has lost its records.
+func TestKnownIssueMissingMatchAfterLapseStallsBareQuorum(t *testing.T) {
+	isStalled := func(isUnreserved bool) bool {
+		s := startHealthyCluster(t, 1, 4)
+		s.recordDisturbance(time.Minute)
+		removeFilter := withholdReservations(s.members[0], func(*member) bool { return isUnreserved }, true)
+		s.runFor(restart.SilenceLimit - time.Second)
+		s.members[3].killProcesses(false)
+		s.members[1].loseNonceRecords()
+		s.runFor(3 * time.Second)
+		removeFilter()
+		s.members[1].ensureProcess()
+		return isStalledUntilRecover(t, s.members[0])
+	}
+	require.False(t, isStalled(false), "control: it has reservations")
+	knownissue.RequireReproduced(t, isStalled(true))
 }
 
 func TestKnownIssueRebootedMemberStallsBareQuorum(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 )
 
 // withholdReservations drops every reservation for target from the members that satisfy isWithholding. Their recovery replies arrive only if isReplying.
-func withholdReservations(target *member, isWithholding func(*member) bool, isReplying bool) {
+func withholdReservations(target *member, isWithholding func(*member) bool, isReplying bool) (removeFilter func()) {
 	s := target.simulation
-	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+	return s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 		if !isWithholding(s.members[from]) {
 			return false
 		}
