@@ -138,3 +138,22 @@ The new and changed tests passed 3 to 15 times each on 2 cores beside two busy l
 A third model took 11 parts of 6f881bf3 and 49c0459c out in turn. The tests of those commits failed for 7.
 The test of 49c0459c covered only its predicate, not its three uses, and nothing required that a node asks all members after 10 s.
 `members.SingleHolderExtendsFetchOnlyWithFullPage` and `members.FetchAsksAllMembersBeforeItGivesUpHandover` fail for those four.
+
+## Changes after 26c1d5de
+
+That model also read each change to a test, oracle, CI step or the lab. No checker or scenario changed, and no limit of a passing test was raised.
+
+| Change | Verdict |
+| --- | --- |
+| The oracle excuses the unannounced ticket of a member that has not voted since its recovery | **Weaker,** and without a time limit. The promise covers only announced tickets, which are all still judged. Random seeds no longer show `LiarKeepsSupersededMemberFromVoting`. |
+| The oracle times a commit vote from when it is due | It can justify a larger allowance, as the reference does, under the same cap. Its check for early votes now covers sums too. |
+| `LiarThatWithholdsHandoverDoesNotPreventStart` | **Weaker:** it now needs an honest holder that the node can reach. Without one the node waits, which `LiarHoldsStartWithoutRouteToHonestPort` shows. `OnlyOverAThirdOrMostBootstrapAddressesHoldStart` went with its rule. |
+| `SingleHolderExtendsFetchOnlyWithFullPage` | A fetch no longer gives up, so the test requires every handover, and tells the deadline by the opening of the peer port. |
+| Four expected failures are gone | `FloodHidesHandoverOfFewPorts`, `ReleasedSpareAmongEarlierPeersOvertakes` and `SelectiveLiarsStarveRelays` are inverted. `VoterExceedsModeledAllowance` was the oracle's fault. |
+| `ManyLiarsFloodRelays` | Its old attack is inverted. The new one needs only 10 of 31 members, and works before that fix too. |
+| `LostNamedSetStopsBatches` | Directed steps with a control replace a seed that had diverged. It has the same assertions. |
+| Fixtures of the guard's witnesses, the digests and `EvictedReportRevivesNoPredecessor` | They follow the new rules, with the same assertions. |
+| The model of reserved rounds; the lab's liars | Stricter: both now cover a handover. |
+
+Each new or changed test ran 20 times under the race detector on 2 contended cores; the deterministic ones of the simulator and the restart model ran 4 times without it.
+Two failed now and then, and were repaired: [`RestoredBackupAmongEarlierPeersKeepsOrder`](bug-backup-keeps-sole-gateway.md) and [`PrunedCertificatesDelayStream`](bug-pruned-certificates-stop-stream.md).
