@@ -9,4 +9,5 @@ Found by a model testing gateways behind a virtual address with real processes.
 - **Cost:** while its successor at that address drains, the former gateway has no valid record, and asks its node for one at each batch until it is stopped.
 - **A regression,** found by a model testing the fix: a restored backup drains with the rank from before its gateway's last restart, so its records no longer covered that restart. A spare then waited for good. The report of its stop now does. Test: `gateway.StopOfDrainedBackupReleasesSuccessor`, which failed without that.
   The spare still waits while it runs. Test: `KnownIssueDrainedBackupIsAwaitedUntilItStops`. A new rank after the drain would raise its `settledBatch` over gateways that it has never awaited. Accepting a record with the same TLS key would let a former gateway report for a copy of its directory.
+- **A second regression,** from the same tests: the former gateway's record replaces its successor's report of a clean stop, and no longer covers that one. Test: `KnownIssueFormerGatewayErasesStopReportOfSuccessor`. Refusing that record too was not attempted: the former gateway would then ask for its node's one record of each batch, which the firm's next gateway needs to start.
 - **Limit:** a former gateway that has pending entries still replaces that record. A gateway waits for none at its own address, which counts as a lost disk.

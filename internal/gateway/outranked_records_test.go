@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -178,5 +179,28 @@ func TestStopOfDrainedBackupReleasesSuccessor(t *testing.T) {
 		restored, spare := c.drainRestoredGateway()
 		restored.stopGateway()
 		c.waitUntil("the spare is ready", spare.isReady)
+	})
+}
+
+func TestKnownIssueFormerGatewayErasesStopReportOfSuccessor(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		former := c.firms[3]
+		second, latest := former.addGateway(c.TempDir()), former.addGateway(c.TempDir())
+		second.config.PeerAddress, former.listenAddress = former.config.PeerAddress, "former:1"
+		setFormerConnected := former.interceptDials()
+		c.startAndWait(c.firms[:3]...)
+		c.startAndWait(former)
+		setFormerConnected(false)
+		c.startAndWait(second)
+		second.stopGateway()
+		setFormerConnected(true)
+		time.Sleep(24 * period)
+		former.stopGateway()
+		latest.startGateway()
+		time.Sleep(20 * period)
+		knownissue.RequireReproduced(t, strings.Contains(latest.getStatus().Reason, "peer_address="+second.config.PeerAddress))
+		latest.stopGateway()
+		latest.config.AbandonsEarlierGateways = true
+		c.startAndWait(latest)
 	})
 }

@@ -243,7 +243,8 @@ func (gateway *gateway) reportStop(ctx context.Context) {
 		return
 	} else if last.Role == peer.RoleDrained {
 		// A record with an earlier rank, as that of a backup, does not cover the processes at this address since then.
-		if gateway.Peers.AnnounceRecord(ctx, last); last.ProcessID == report.ProcessID {
+		report.Batch = gateway.Chain.GetLatestNumber()
+		if gateway.Peers.AnnounceRecord(ctx, last); last.GetStartBatch() >= report.GetStartBatch() {
 			return
 		}
 	}
