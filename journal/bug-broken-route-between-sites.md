@@ -25,6 +25,12 @@ The relays' allowances are the suspected limit; it was not traced. Liars can sti
 One real run of 9, 9 and 3 on loaded cores had no batch in its last 11 s, while rounds went on; three on idle cores served every slot. Its cause was not recorded.
 In the simulator, a coordinator that loses its role costs 5 to 23 s in such layouts, until another reaches both sites. That is the same without reservations.
 
+A model testing the fix on real processes stalled sites of 10 with one relay in two of two runs, and sites of 9 in two of three if the other members stopped after the cut. A build that gave each relay every target still stalled.
+Its guess is that the 16 trials miss the only relay among 20 links that look open. The simulated test with one relay has smaller sites.
+
+It also found that a member whose links to `q` others close stops at once, which a5c6ce3f did not. That rule is older than this fix, and keeps a [disconnected machine](bug-disconnected-primary-keeps-signing.md) from restoring its records.
+Removing it now that rounds are reserved was not attempted (`sim.KnownIssueMemberWithFewLinksStallsBareQuorum`).
+
 **Tests.** `sim.RelaysBridgeBrokenRouteBetweenSites`, `sim.RelayPassesOnNoFloodOfRenewals`, `sim.RequestsOfManyLiarsBlockNoRelay` and `sim.SelectiveLiarsStarveNoRelay`.
 `sim.KnownIssueBrokenRouteBetweenLargeSitesStallsBareQuorum` and `sim.KnownIssueManyLiarsFloodRelays` show the rest.
 

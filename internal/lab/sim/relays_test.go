@@ -220,3 +220,21 @@ func TestKnownIssueBrokenRouteBetweenLargeSitesStallsBareQuorum(t *testing.T) {
 	t.Parallel()
 	knownissue.RequireReproduced(t, breakRouteBetweenSites(t, 121, 81, 39, false).countMissedSlots(t, 10) > 0)
 }
+
+// Expected failure: a member whose links to a quorum close starts a recovery, which needs direct replies. The control drops the same packets and keeps the links.
+func TestKnownIssueMemberWithFewLinksStallsBareQuorum(t *testing.T) {
+	countMissedSlots := func(areLinksClosed bool) uint64 {
+		s := startHealthyCluster(t, 1, 7)
+		coordinator := s.getCoordinator()
+		others := s.listMembers(func(m *member) bool { return m != coordinator })
+		for _, m := range others[s.oracle.quorumSize-1:] {
+			m.killProcesses(false)
+		}
+		s.addFilter(filter{isPartition: areLinksClosed, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+			return (from == others[0].id || to == others[0].id) && from != coordinator.id && to != coordinator.id
+		}})
+		return brokenRoute{Simulation: s}.countMissedSlots(t, 20)
+	}
+	require.Zero(t, countMissedSlots(false), "control: the links stay open")
+	knownissue.RequireReproduced(t, countMissedSlots(true) == 20)
+}
