@@ -155,5 +155,5 @@ That model also read each change to a test, oracle, CI step or the lab. No check
 | Fixtures of the guard's witnesses, the digests and `EvictedReportRevivesNoPredecessor` | They follow the new rules, with the same assertions. |
 | The model of reserved rounds; the lab's liars | Stricter: both now cover a handover. |
 
-Each new or changed test ran 20 times under the race detector on 2 contended cores; the deterministic ones of the simulator and the restart model ran 4 times without it.
+Each new or changed test ran 20 times under the race detector on 2 contended cores; the deterministic ones of the simulator and the restart model ran 4 times without it, and the two that need 300 processes not at all.
 Two failed now and then, and were repaired: [`RestoredBackupAmongEarlierPeersKeepsOrder`](bug-backup-keeps-sole-gateway.md) and [`PrunedCertificatesDelayStream`](bug-pruned-certificates-stop-stream.md).
