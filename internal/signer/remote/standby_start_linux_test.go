@@ -113,7 +113,9 @@ func TestKnownIssueLiarHoldsNewNodeDespiteSignerAddresses(t *testing.T) {
 	}
 	f.StartAll()
 	for index := range 4 {
-		f.WaitForStatus(index, func(status *document.Status) bool { return status.State == document.StateVoting && status.PeerCount == 3 })
+		f.WaitForStatus(index, func(status *document.Status) bool {
+			return status.State == document.StateVoting && status.PeerCount == 3
+		})
 	}
 	f.waitForSharedAddress(2, movedAddresses[0])
 	f.StopMember(2)
@@ -157,7 +159,9 @@ func TestKnownIssueStandbyWithoutGenesisKeysIgnoresSignerHandovers(t *testing.T)
 	require.NoError(t, err)
 	process.startProcess()
 	f.StartAll()
-	f.WaitForStatus(0, func(status *document.Status) bool { return status.State == document.StateVoting && status.PeerCount == 3 })
+	f.WaitForStatus(0, func(status *document.Status) bool {
+		return status.State == document.StateVoting && status.PeerCount == 3
+	})
 	_, err = f.NewSealingClient(0).SubmitRotation(t.Context(), owner.SignRotation(genesis.NetworkID, genesis.MemberSet.FindMember(member.ID), 1, signer.NewOnlineKeys(seeds)))
 	require.NoError(t, err)
 	f.waitForFirstHandover()
