@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
@@ -304,6 +306,21 @@ func TestExportOfPrunedBatchReportsPruning(t *testing.T) {
 		_, err := audit.PrepareExport(t.Context(), source, request)
 		assert.ErrorIs(t, err, archive.ErrPruned, "request=%+v", request)
 	}
+}
+
+func TestKnownIssueExportCallsStoredBatchInvalidRange(t *testing.T) {
+	history, err := archive.Open(t.TempDir(), archive.Options{NetworkID: getHistory().Genesis.NetworkID, RetainedBatchCount: 1})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, history.Close()) }()
+	// This batch begins the second segment. The first stays readable until the next checkpoint.
+	latest := *getHistory().Chain[4]
+	latest.Header.Batch = 1<<16 + 1
+	for _, certificate := range append(slices.Clone(getHistory().Chain[:4]), &latest) {
+		require.NoError(t, history.PutCertificate(certificate))
+	}
+	require.NoError(t, history.CheckRange(2, 2))
+	_, err = audit.PrepareExport(t.Context(), audit.Source{History: history}, document.ExportRequest{ToBatch: 2})
+	knownissue.RequireReproduced(t, errors.Is(err, audit.ErrInvalidRange))
 }
 
 func TestVerifyAcrossChunks(t *testing.T) {

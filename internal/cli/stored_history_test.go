@@ -2,12 +2,16 @@ package cli
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/evidencelog"
 )
@@ -46,4 +50,24 @@ laketon export --data-dir disputed --checkpoint-batch 1 --out b.bundle`))
 echo 'retained_batch_count = 1' >>config.toml
 laketon check --config config.toml`))
 	})
+}
+
+func TestKnownIssueOfflineExportMisreportsPrunedBatch(t *testing.T) {
+	t.Parallel()
+	directory, network := t.TempDir(), testnet.New(4, 1, protocol.GetDefaultParameters())
+	stored, err := archive.Open(filepath.Join(directory, archive.DirectoryName), archive.Options{NetworkID: network.Verifier.NetworkID, RetainedBatchCount: 1})
+	require.NoError(t, err)
+	chain := network.BuildChain(2, nil)
+	chain[1].Header.Batch = 1<<16 + 1 // It begins the second segment.
+	for _, certificate := range chain {
+		require.NoError(t, stored.PutCertificate(certificate))
+	}
+	require.NoError(t, stored.SaveCheckpoint(nil))
+	require.ErrorIs(t, stored.CheckRange(1, 1), archive.ErrPruned)
+	require.NoError(t, stored.Close())
+	for flags, message := range map[string]string{"--to 1": "invalid range", "--from 1 --to 1 --checkpoint-batch 65537": "has a gap"} {
+		output := runShell(t, directory, "laketon export --data-dir . --out a.bundle "+flags+" || echo status=$?")
+		require.Contains(t, output, "status=1")
+		knownissue.RequireReproduced(t, strings.Contains(output, message))
+	}
 }

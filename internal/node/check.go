@@ -52,6 +52,16 @@ func newWarning(format string, arguments ...any) error {
 	return warningError{fmt.Errorf(format, arguments...)}
 }
 
+// selectWorstError returns the first failure in errs, or else the first warning.
+func selectWorstError(errs ...error) error {
+	for _, err := range errs {
+		if err != nil && !errors.As(err, new(warningError)) {
+			return err
+		}
+	}
+	return cmp.Or(errs...)
+}
+
 // setupChecker runs the steps of a start that write nothing.
 type setupChecker struct {
 	*node
@@ -190,15 +200,29 @@ func (c *setupChecker) checkVoteLog() (string, error) {
 }
 
 func (c *setupChecker) checkHistory() (string, error) {
+	detail, err := c.checkArchive()
+	return detail, selectWorstError(c.checkForkAndDispute(), err)
+}
+
+func (c *setupChecker) checkForkAndDispute() error {
+	// LoadFindings takes any error of the fork's file as a sign that it exists.
+	directory := filepath.Join(c.config.DataDirectory, evidencelog.DirectoryName)
+	if err := unix.Access(directory, unix.X_OK); errors.Is(err, fs.ErrPermission) {
+		return newWarning("%s is not readable: %w", directory, err)
+	}
 	if findings, err := evidencelog.LoadFindings(nil, c.config.DataDirectory); err != nil {
-		return "", warningError{err}
+		return warningError{err}
 	} else if findings.Fork != nil {
-		return "", errors.New("the node has recorded a fork, and stays halted")
+		return errors.New("the node has recorded a fork, and stays halted")
 	}
 	// Only a running node can resolve a dispute, so this is no failure.
 	if members.HasStoredDispute(c.config.DataDirectory) {
-		return "", newWarning("the handovers are disputed, so the node serves no certificates until the members confirm them; compare member.set with other members'")
+		return newWarning("the handovers are disputed, so the node serves no certificates until the members confirm them; compare member.set with other members'")
 	}
+	return nil
+}
+
+func (c *setupChecker) checkArchive() (string, error) {
 	directory := filepath.Join(c.config.DataDirectory, archive.DirectoryName)
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return "no archive yet", nil
@@ -248,14 +272,19 @@ func checkDataDirectory(directory string) (string, error) {
 			return "", err
 		}
 	}
+	detail, err := checkDirectory(directory, true)
+	return detail, selectWorstError(checkApprovedChanges(directory), err)
+}
+
+func checkApprovedChanges(directory string) error {
 	approvedPath := filepath.Join(directory, members.ApprovedChangesDirectoryName)
 	names, _ := fs.Glob(os.DirFS(approvedPath), "*.json") // The pattern is valid.
 	for _, name := range names {
 		if err := unix.Access(filepath.Join(approvedPath, name), unix.R_OK); errors.Is(err, fs.ErrPermission) {
-			return "", newWarning("%s in %s is not readable, so its approvals count as lost; give %s to the node's user with chown -R", name, approvedPath, directory)
+			return newWarning("%s in %s is not readable, so its approvals count as lost; give %s to the node's user with chown -R", name, approvedPath, directory)
 		}
 	}
-	return checkDirectory(directory, true)
+	return nil
 }
 
 func checkDirectory(directory string, isCreatedAtStart bool) (string, error) {

@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
@@ -64,4 +65,24 @@ func TestCheckWarnsOfDisputedHandovers(t *testing.T) {
 	_, err = checker.checkHistory()
 	require.ErrorAs(t, err, new(warningError))
 	require.ErrorContains(t, err, "disputed")
+}
+
+func TestDisputeHidesNoFailureOfCheck(t *testing.T) {
+	t.Parallel()
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	configuration := &config.Config{DataDirectory: t.TempDir()}
+	require.NoError(t, os.WriteFile(filepath.Join(configuration.DataDirectory, "handovers.disputed"), nil, 0o600))
+	stored, err := archive.Open(filepath.Join(configuration.DataDirectory, archive.DirectoryName), archive.Options{NetworkID: network.Verifier.NetworkID})
+	require.NoError(t, err)
+	certificate := network.BuildChain(1, nil)[0]
+	require.NoError(t, stored.PutCertificate(certificate))
+	require.NoError(t, stored.Close())
+
+	checker := &setupChecker{node: &node{config: configuration, trust: network.Trust}}
+	require.True(t, checker.runCheck("history", checker.checkHistory))
+	require.Contains(t, checker.results[0].Detail, "disputed")
+	require.Equal(t, certificate.Header.TimeUnixMillis, checker.latestTime.UnixMilli(), "checkClock needs latestTime")
+
+	checker.trust = testnet.New(4, 2, protocol.GetDefaultParameters()).Trust
+	require.False(t, checker.runCheck("history", checker.checkHistory), "the archive is of another network")
 }
