@@ -35,3 +35,13 @@ Removing it now that rounds are reserved was not attempted (`sim.KnownIssueMembe
 `sim.KnownIssueBrokenRouteBetweenLargeSitesStallsBareQuorum` and `sim.KnownIssueManyLiarsFloodRelays` show the rest.
 
 **Cost.** A member whose reservations are late sends at least 16 requests a second instead of 2, and earlier. Liars can cause up to 250 more signature checks a second at a member that is requesting.
+
+## A new epoch (open)
+
+Found by a model testing the fix on real processes, with sites of 9, 9 and 3 and epochs of 32 batches. No batch came in the 65 s after the first epoch; a5c6ce3f had none in the 25 s after its third. Each build ran once.
+Only 3 of 31 coordinators reach a quorum, and the skipped rounds slowed to between 5 and 25 s each. That was not traced, and there was no time for a fix. `sim.KnownIssueEpochChangeStallsBareQuorumBetweenSites` shows it.
+
+## Timing
+
+Two of three runs of 107d4fe6 with 300 healthy members took 17 ms of CPU for each member and slot instead of 10. In one, the host withheld much of the CPU time, and only 6% were served; the other had little steal and served all.
+Trial relays were the suspect. Three runs each of this fix and its parent, on 32 and on 10 cores, showed equal CPU time and frames, and so did not confirm that. Three further runs of faa13611 took 10 to 11 ms, and one of a5c6ce3f took 14.6.

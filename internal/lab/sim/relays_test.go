@@ -172,8 +172,11 @@ func TestSelectiveLiarsStarveNoRelay(t *testing.T) {
 
 // breakRouteBetweenSites keeps runningCount members up. Two groups of groupSize have no route to each other, and the rest, with the coordinator, reach both.
 func breakRouteBetweenSites(t *testing.T, memberCount, runningCount, groupSize int, areLinksClosed bool) brokenRoute {
-	s := startHealthyCluster(t, 1, memberCount)
-	coordinator, groups := s.getCoordinator(), make([]int, memberCount)
+	return splitIntoSites(startHealthyCluster(t, 1, memberCount), runningCount, groupSize, areLinksClosed)
+}
+
+func splitIntoSites(s *Simulation, runningCount, groupSize int, areLinksClosed bool) brokenRoute {
+	coordinator, groups := s.getCoordinator(), make([]int, len(s.members))
 	others := s.listMembers(func(m *member) bool { return m != coordinator })
 	for _, m := range others[runningCount-1:] {
 		m.killProcesses(false)
@@ -219,6 +222,18 @@ func TestRelayPassesOnNoFloodOfRenewals(t *testing.T) {
 func TestKnownIssueBrokenRouteBetweenLargeSitesStallsBareQuorum(t *testing.T) {
 	t.Parallel()
 	knownissue.RequireReproduced(t, breakRouteBetweenSites(t, 121, 81, 39, false).countMissedSlots(t, 10) > 0)
+}
+
+// Expected failure: only three of the coordinators that an epoch can begin with reach a quorum.
+func TestKnownIssueEpochChangeStallsBareQuorumBetweenSites(t *testing.T) {
+	t.Parallel()
+	measureGap := func(epochLength uint32) time.Duration {
+		scenario := NewHealthyScenario(1, 31)
+		scenario.Parameters.EpochLength = epochLength
+		return measureLongestGap(t, splitIntoSites(startCluster(t, scenario), 21, 9, true).Simulation, time.Minute)
+	}
+	require.Less(t, measureGap(1024), time.Second, "control: the epoch does not end")
+	knownissue.RequireReproduced(t, measureGap(32) > 10*time.Second)
 }
 
 // Expected failure: a member whose links to a quorum close starts a recovery, which needs direct replies. The control drops the same packets and keeps the links.
