@@ -1,4 +1,4 @@
-# Prometheus alert rules for a Laketon node. docs/operating.md says what to do about each.
+# Prometheus alert rules for a Laketon node. docs/guides/operating.md says what to do about each.
 groups:
   - name: laketon
     rules:

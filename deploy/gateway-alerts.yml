@@ -1,4 +1,4 @@
-# Prometheus alert rules for a Laketon gateway. docs/gateway.md says what to do about each.
+# Prometheus alert rules for a Laketon gateway. docs/guides/gateway.md says what to do about each.
 groups:
   - name: laketon-gateway
     rules:

@@ -35,7 +35,7 @@ func listDeclaredNames(t *testing.T, path string) (names []*ast.Ident) {
 }
 
 func TestEveryExportedNameIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("go-client.md")
+	page, err := os.ReadFile("reference/go-client.md")
 	require.NoError(t, err)
 	for _, directory := range []string{"client", "protocol", "protocol/document"} {
 		paths, _ := filepath.Glob(filepath.Join("..", directory, "*.go"))

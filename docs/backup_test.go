@@ -11,7 +11,7 @@ import (
 )
 
 func TestBackupStoresContentOfLinkedKeyFile(t *testing.T) {
-	page, err := os.ReadFile("operating.md")
+	page, err := os.ReadFile("guides/operating.md")
 	require.NoError(t, err)
 	backup := strings.NewReplacer("/var/lib/laketon", ".", "/var/backups", ".").Replace(string(regexp.MustCompile(`(?m)^.*tar -cz.*$`).Find(page)))
 	command := exec.CommandContext(t.Context(), "sh", "-ec", `touch config.toml genesis.json member.json api-token

@@ -12,7 +12,7 @@ import (
 )
 
 func TestCodeMapNamesExistingPathsAndFunctions(t *testing.T) {
-	page, err := os.ReadFile("code-map.md")
+	page, err := os.ReadFile("internals/code-map.md")
 	require.NoError(t, err)
 	findMatches := func(pattern string) [][]string {
 		matches := regexp.MustCompile(pattern).FindAllStringSubmatch(string(page), -1)

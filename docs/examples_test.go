@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -24,8 +23,7 @@ func TestEveryGoExampleIsInThisFile(t *testing.T) {
 		require.NoError(t, err)
 		return strings.Join(strings.Fields(string(content)), " ")
 	}
-	pages, err := filepath.Glob("*.md")
-	require.NoError(t, err)
+	pages := listPages(t, ".")
 	source, exampleCount := readWords("examples_test.go"), 0
 	for _, page := range append(pages, "../README.md") {
 		for _, match := range regexp.MustCompile("```go (.*?) ```").FindAllStringSubmatch(readWords(page), -1) {

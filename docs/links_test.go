@@ -20,6 +20,18 @@ func findMatches(t *testing.T, path, pattern string) [][]string {
 	return regexp.MustCompile(pattern).FindAllStringSubmatch(string(content), -1)
 }
 
+// listPages returns the paths of the Markdown files in directory and its subdirectories.
+func listPages(t *testing.T, directory string) (pages []string) {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, _ os.DirEntry, err error) error {
+		if filepath.Ext(path) == ".md" {
+			pages = append(pages, path)
+		}
+		return err
+	}))
+	require.NotEmpty(t, pages)
+	return pages
+}
+
 func listAnchors(t *testing.T, path string) (anchors []string) {
 	punctuation := regexp.MustCompile(`[^\w -]`)
 	for _, heading := range findMatches(t, path, `(?m)^#+ (.*)`) {
@@ -29,9 +41,7 @@ func listAnchors(t *testing.T, path string) (anchors []string) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	pages, err := filepath.Glob(filepath.Join(*rootDirectory, "docs/*.md"))
-	require.NoError(t, err)
-	require.NotEmpty(t, pages)
+	pages := listPages(t, filepath.Join(*rootDirectory, "docs"))
 	for _, page := range append(pages, filepath.Join(*rootDirectory, "README.md"), filepath.Join(*rootDirectory, "CHANGELOG.md")) {
 		for _, link := range findMatches(t, page, `\]\(([^):#]*)(?:#([^)]*))?\)`) {
 			target := page

@@ -37,7 +37,7 @@ func hasCheck(t *testing.T, reference string) bool {
 }
 
 func TestEveryPromiseNamesExistingChecks(t *testing.T) {
-	content, err := os.ReadFile("promises.md")
+	content, err := os.ReadFile("concepts/promises.md")
 	require.NoError(t, err)
 	rowCount := 0
 	for line := range strings.Lines(string(content)) {

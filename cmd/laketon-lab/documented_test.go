@@ -26,7 +26,7 @@ func joinExamples(command *cobra.Command) string {
 // .ci/steps/lab-examples runs the examples with smaller values. This test parses them as they are written.
 func TestExamplesMatchTheirCommands(t *testing.T) {
 	text := joinExamples(newRootCommand()) + joinExamples(cli.NewRootCommand())
-	for _, page := range []string{"lab.md", "checker.md", "performance.md", "testing.md"} {
+	for _, page := range []string{"internals/lab.md", "internals/checker.md", "performance.md", "internals/testing.md"} {
 		content, err := os.ReadFile(filepath.Join("../../docs", page))
 		require.NoError(t, err)
 		text += string(content)

@@ -15,7 +15,7 @@ import (
 
 // Waking a goroutine for each subscriber costs more than the write to its socket. So a few workers send the latest batch to the
 // HTTP/1.1 streams that lack nothing else. They never wait for a client, and leave every other case to the stream's own goroutine
-// (journal/observer-load.md).
+// (journal/measurements/observer-load.md).
 
 // broadcastGroupSize is the number of streams that a worker serves between two polls of the network.
 const broadcastGroupSize = 128

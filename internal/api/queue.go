@@ -13,7 +13,7 @@ import (
 // The Go scheduler has no priorities, and reads the network poller only when it has no
 // runnable goroutine, or after 10 ms. A peer's frame would therefore wait behind the requests
 // of all connections. Client work instead waits in queues, each of which releases one small
-// group per poll. No thread idles while a queue holds work (journal/request-overload.md).
+// group per poll. No thread idles while a queue holds work (journal/decisions/request-overload.md).
 
 const (
 	// groupCost is the work that a queue releases per poll and thread, in units of one small request.

@@ -1,4 +1,4 @@
-// Package architecture_test enforces the layers of docs/code-map.md on the non-test code under internal.
+// Package architecture_test enforces the layers of docs/internals/code-map.md on the non-test code under internal.
 package architecture_test
 
 import (

@@ -1,5 +1,5 @@
 // Package audit writes and checks bundles: self-contained extracts of a
-// network's history. docs/formats.md describes every byte and rule.
+// network's history. docs/reference/formats.md describes every byte and rule.
 //
 // The headers of a bundle form one chain, in which each authenticates all
 // before it by hashes alone. A pinned header hash therefore replaces the

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxChunkRecordCount is also the size of a signature batch. It amortizes the
-	// cost per member of a batch; see journal/audit-batch-verification.md.
+	// cost per member of a batch; see journal/decisions/audit-batch-verification.md.
 	maxChunkRecordCount = 1024
 	maxChunkByteCount   = 2 << 20
 	// readAheadChunkCount bounds the chunks that are decoded concurrently.

@@ -29,7 +29,7 @@ func TestCommandsReadDirectoryOfBundles(t *testing.T) {
 		o.StopMember(index)
 	}
 
-	output := runLines("HEADER_HASH=%s TIME=%s\ncp genesis.json contract.pdf\n%s", last.HeaderHash, first.Time, strings.Join(listShellExamples(t, "long-term.md", "A directory of bundles"), "\n"))
+	output := runLines("HEADER_HASH=%s TIME=%s\ncp genesis.json contract.pdf\n%s", last.HeaderHash, first.Time, strings.Join(listShellExamples(t, "guides/long-term.md", "A directory of bundles"), "\n"))
 	require.Contains(t, output, fmt.Sprintf("1 to %d", last.Batch))
 	require.Contains(t, output, fmt.Sprintf("batch %d was the latest at", first.Batch))
 	require.Contains(t, output, "linked to the checkpoint; matches contract.pdf")

@@ -70,20 +70,20 @@ func TestDocumentedClientCommandsSucceed(t *testing.T) {
 	leader := cluster.Members[led.Leader]
 	runShell(t, directory, fmt.Sprintf("cp %q genesis.json; cp %q api-token; echo payment | tee batch.csv contract.pdf", cluster.GenesisFile, leader.Config.TokenFile))
 	variables := fmt.Sprintf("NODE=%s BATCH=%d\n", leader.APIURL, led.Batch)
-	runShell(t, directory, variables+strings.Join(listShellExamples(t, "integrating.md", "## Seals"), ""))
+	runShell(t, directory, variables+strings.Join(listShellExamples(t, "guides/integrating.md", "## Seals"), ""))
 
 	var receipt struct{ Batch uint64 }
 	require.NoError(t, json.Unmarshal([]byte(runShell(t, directory, "cat receipt.json")), &receipt))
 	checkpoint := cluster.WaitForProgress(int(led.Leader), 1)
 	variables += fmt.Sprintf("TIME=%s RECEIPT_BATCH=%d CHECKPOINT_BATCH=%d HEADER_HASH=%s\n", led.Time, receipt.Batch, checkpoint.Batch, checkpoint.HeaderHash)
-	require.Contains(t, runShell(t, directory, variables+strings.Join(listShellExamples(t, "auditing.md", ""), "")), "linked to the checkpoint; matches contract.pdf")
+	require.Contains(t, runShell(t, directory, variables+strings.Join(listShellExamples(t, "guides/auditing.md", ""), "")), "linked to the checkpoint; matches contract.pdf")
 }
 
 func TestDocumentedMemberChangesSucceed(t *testing.T) {
 	t.Parallel()
 	o := newMemberOperator(t, 4)
 	addresses := o.drawAddresses()
-	examples := listShellExamples(t, "member-changes.md", "")
+	examples := listShellExamples(t, "guides/member-changes.md", "")
 	require.Len(t, examples, 6)
 	list, join, propose, approve, submit, rotate := examples[0], examples[1], examples[2], examples[3], examples[4], examples[5]
 	keygen, run, _ := strings.Cut(join, "\n")
@@ -109,13 +109,13 @@ func TestDocumentedMemberChangesSucceed(t *testing.T) {
 		return set.FindMember(0).KeySequence == 1 && set.FindMember(3) == nil && set.FindMember(4) != nil
 	})
 	o.WaitForProgress(0, 2)
-	require.Contains(t, runExample(listShellExamples(t, "http-api.md", "## Verifying saved answers")[0]), "valid certificate")
+	require.Contains(t, runExample(listShellExamples(t, "reference/http-api.md", "## Verifying saved answers")[0]), "valid certificate")
 }
 
 func TestDocumentedBackupOmitsOwnerKey(t *testing.T) {
 	directory := t.TempDir()
 	runShell(t, directory, "laketon keygen --dir member --name Acme --address 127.0.0.1:7000; cp member/owner-key.json member/copy.json; touch member/genesis.json member/api.pem member/api-key.pem")
-	runShell(t, directory, strings.NewReplacer("/var/lib/laketon", directory+"/member", "/var/backups", directory).Replace(listShellExamples(t, "operating.md", "## Back up")[0]))
+	runShell(t, directory, strings.NewReplacer("/var/lib/laketon", directory+"/member", "/var/backups", directory).Replace(listShellExamples(t, "guides/operating.md", "## Back up")[0]))
 	actual := strings.Fields(runShell(t, directory, "mkdir restored; tar -xzf laketon.tar.gz -C restored; ls restored"))
 	require.ElementsMatch(t, []string{"api-key.pem", "api-token", "api.pem", "config.toml", "genesis.json", "member.json", "online-keys.json"}, actual)
 }

@@ -62,9 +62,9 @@ func waitForProof(t *testing.T, member *nodetest.Member) {
 	}))
 }
 
-// runDocumentedSession returns the output of the console commands in docs/evidence.md.
+// runDocumentedSession returns the output of the console commands in docs/concepts/evidence.md.
 func runDocumentedSession(t *testing.T, genesisFile, nodeURL string) string {
-	page, err := os.ReadFile("../../docs/evidence.md")
+	page, err := os.ReadFile("../../docs/concepts/evidence.md")
 	require.NoError(t, err)
 	script := strings.Join(regexp.MustCompile(`(?m)^\$ .*`).FindAllString(string(page), -1), "\n")
 	script = strings.NewReplacer("$ ", "", "http://127.0.0.1:7001", nodeURL, "genesis.json", genesisFile, "--member 17", "--member 3").Replace(script)

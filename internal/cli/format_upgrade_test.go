@@ -114,7 +114,7 @@ func TestLostQuorumProcedureVoidsOnlyOpenBatches(t *testing.T) {
 	output, exitStatus := fixture.runProgram([]string{"laketon", "audit"}, "--json final.bundle")
 	require.Equal(t, exitSuccess, exitStatus, output)
 	require.Regexp(t, `(?s)"seal_status":"void".*"seal_status":"sealed".*"seal_status":"open"`, output)
-	manual, err := os.ReadFile("../../docs/old-networks.md")
+	manual, err := os.ReadFile("../../docs/guides/old-networks.md")
 	require.NoError(t, err)
 	require.Contains(t, string(manual), "lists as `open` are void")
 }

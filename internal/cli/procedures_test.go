@@ -75,7 +75,7 @@ func (c *oldCluster) runScript(index int, format string, arguments ...any) strin
 }
 
 func (c *oldCluster) listExamples(heading string) []string {
-	return listShellExamples(c.t, "old-networks.md", "## "+heading)
+	return listShellExamples(c.t, "guides/old-networks.md", "## "+heading)
 }
 
 // waitForBatch passes each batch after the latest to isLast, and returns the first for which that is true.

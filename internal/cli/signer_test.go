@@ -36,7 +36,7 @@ func (o *memberOperator) startService(commandLine string) (killProcess func()) {
 
 // listSignerSteps returns the manual's commands that create the certificates, move the keys and add a standby.
 func listSignerSteps(t *testing.T) []string {
-	page, err := os.ReadFile("../../docs/operating.md")
+	page, err := os.ReadFile("../../docs/guides/operating.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(page), "## Remote signer\n")
 	blocks := slices.DeleteFunc(strings.Split(section, "```"), func(block string) bool { return !strings.HasPrefix(block, "sh\n") })[:3]
@@ -55,7 +55,7 @@ func TestDocumentedSignerRotatesKeysAndFailsOver(t *testing.T) {
 	o.StopMember(1)
 	primary, standbyAddresses := o.Members[1].Config, o.drawAddresses()
 	_, signerPort, _ := net.SplitHostPort(o.drawAddresses().Peer)
-	examples := listShellExamples(t, "operating.md", "### Start the signer and its nodes")
+	examples := listShellExamples(t, "guides/operating.md", "### Start the signer and its nodes")
 	script := fmt.Sprintf("ln -s %q acme; cp %q acme/; cp acme/genesis.json .\n", filepath.Dir(o.Members[1].ConfigFile), o.GenesisFile)
 	script += strings.Join(listSignerSteps(t), "")
 	// All three share this machine.

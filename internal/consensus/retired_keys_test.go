@@ -36,7 +36,7 @@ func TestStoredSetNumberExcludesRetiredSet(t *testing.T) {
 }
 
 // Expected failure: this test passes while the conflict occurs. A member that has kept nothing from after
-// the handover has the same inputs as in an honest network that starts late (journal/bug-retired-keys-horizon.md).
+// the handover has the same inputs as in an honest network that starts late (journal/bugs/retired-keys-horizon.md).
 func TestKnownIssueEmptyMachineVotesInRetiredSet(t *testing.T) {
 	m, certificates := startBeforeHandover(t)
 	m.followRetiredKeys()

@@ -2,7 +2,7 @@
 // encodings, the identity and subgroups are in this file, for every build.
 //
 // With cgo, blst does the arithmetic that it does faster; without, gnark-crypto
-// does all of it. See journal/pairing-check.md.
+// does all of it. See journal/measurements/pairing-check.md.
 package curve
 
 import bls "github.com/consensys/gnark-crypto/ecc/bls12-381"

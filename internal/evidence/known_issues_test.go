@@ -33,7 +33,7 @@ func TestKnownIssueForkOfRotatedCulpritsHaltsOneBranch(t *testing.T) {
 	require.NotNil(t, c.nodes[0].stored.Fork, "control: f+1 members report the fork")
 }
 
-// The current nodes have the same inputs as in a real fork whose culprits have rotated (journal/bug-lagging-fork-reporter.md).
+// The current nodes have the same inputs as in a real fork whose culprits have rotated (journal/bugs/lagging-fork-reporter.md).
 func TestKnownIssueRetiredKeysHaltClusterThroughLaggingNode(t *testing.T) {
 	countHalted := func(isLagging bool) (haltedCount int) {
 		c, page := retireKeysAfterFork(t)

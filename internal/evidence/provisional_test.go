@@ -31,7 +31,7 @@ func TestMinorityAccusesWithinADayWithoutBatches(t *testing.T) {
 	}
 }
 
-// Expected failure: the node may lack the headers that expired the proof's keys (journal/bug-minority-withholds-proof.md). The previous test is the control.
+// Expected failure: the node may lack the headers that expired the proof's keys (journal/bugs/minority-withholds-proof.md). The previous test is the control.
 func TestKnownIssueMinorityWithholdsProofAfterADay(t *testing.T) {
 	_, minority := proveInMinority(t, 25*time.Hour)
 	knownissue.RequireReproduced(t, !minority[0].accused[0] && len(minority[0].ListProvisionalProofs()) > 0)

@@ -26,7 +26,7 @@ type Table interface {
 	GetSizes() (usedSize, limitSize int64)
 }
 
-// The first byte of a key names its index. docs/formats.md defines the keys and values.
+// The first byte of a key names its index. docs/reference/formats.md defines the keys and values.
 const (
 	// entryIndex holds each storedEntry by subject and sequence.
 	entryIndex = 'e'

@@ -1,5 +1,5 @@
 // Package explain defines a node's unsigned trace of one batch, and combines the traces of several nodes
-// into an explanation of why that batch was late. See journal/late-batch-traces.md.
+// into an explanation of why that batch was late. See journal/decisions/late-batch-traces.md.
 package explain
 
 import (

@@ -1,6 +1,6 @@
 // Package fairshare divides a limit among unauthenticated callers by network address.
 // A lone caller may use the whole limit. Once it is reached, the callers that use
-// the most are the ones that are refused. See journal/fair-shares.md.
+// the most are the ones that are refused. See journal/decisions/fair-shares.md.
 package fairshare
 
 import "net/netip"

@@ -1,7 +1,7 @@
 // Package freshness decides whether a node may answer about the present. Members and observers share it.
 //
 // A node is current while it has learned its latest batch within the stale timeout, and that batch is young: by the node's
-// wall clock, or by a clock that a certified nonce has calibrated. No peer's report can make a node current (journal/stale-answers.md).
+// wall clock, or by a clock that a certified nonce has calibrated. No peer's report can make a node current (journal/decisions/stale-answers.md).
 package freshness
 
 import (

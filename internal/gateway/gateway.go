@@ -1,5 +1,5 @@
 // Package gateway runs the process that takes a firm's entries, gets them into sealed and available batches,
-// and serves the resulting stream. It constructs and connects its subpackages; docs/gateway-protocol.md has the rules.
+// and serves the resulting stream. It constructs and connects its subpackages; docs/internals/gateway-protocol.md has the rules.
 //
 // A gateway holds no key of its member and takes no part in voting. It asks its node for each signature.
 package gateway

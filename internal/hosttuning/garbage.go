@@ -10,7 +10,7 @@ import (
 
 // GarbageScheduler collects between rounds, shortly before the runtime would. Most allocation
 // happens during a round, so the runtime would start there, and the quorum would wait for it.
-// The median wait fell from 81 to 72 ms (journal/round-latency.md, row 8).
+// The median wait fell from 81 to 72 ms (journal/measurements/round-latency.md, row 8).
 type GarbageScheduler struct {
 	wake    chan struct{}
 	samples []metrics.Sample

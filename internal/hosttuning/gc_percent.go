@@ -20,7 +20,7 @@ func computeGCPercent(handoverCount int) int {
 }
 
 // LimitGarbage keeps the runtime from doubling the memory of the handovers, which never become garbage. An explicit GOGC turns it off.
-// It must precede the API's listeners, whose memory budget saves and restores the setting. See journal/old-networks.md.
+// It must precede the API's listeners, whose memory budget saves and restores the setting. See journal/decisions/old-networks.md.
 func LimitGarbage(handoverCount int) {
 	if percent := computeGCPercent(handoverCount); percent < defaultGCPercent && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(percent)

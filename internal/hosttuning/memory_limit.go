@@ -9,7 +9,7 @@ import (
 
 // Leases cover live memory. Garbage, fragmentation and free pages could double that, so while clients hold much, the runtime
 // gets a soft memory limit. Below it the collector runs rarely, because each cycle scans the stack of every connection and
-// stalls the goroutines that allocate (journal/api-memory.md).
+// stalls the goroutines that allocate (journal/decisions/api-memory.md).
 const (
 	// The limit applies from minBusySize leased bytes until they have been under half of that for idleTickCount ticks.
 	minBusySize   = 8 << 20

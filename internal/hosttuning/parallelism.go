@@ -13,7 +13,7 @@ import (
 // It is unset by default, because a node with its own machine already uses every core. A host with more nodes than
 // cores runs each on one thread, which spares the scheduler's wake-ups, and sets
 // this so that the coordinator is not the bottleneck. With a timer slack of 4 ms, the
-// median wait fell from 94 to 74 ms (journal/round-latency.md, row 4).
+// median wait fell from 94 to 74 ms (journal/measurements/round-latency.md, row 4).
 const CollectorProcsVariable = "LAKETON_COLLECTOR_PROCS"
 
 const (
@@ -62,7 +62,7 @@ func (scaler *ThreadScaler) AdjustThreads(now time.Duration, isCollecting bool) 
 }
 
 // CountSendWorkers returns the number of goroutines that share a fan-out to recipientCount recipients.
-// A proposal's fan-out fell from 7 ms to between 2 and 5 (journal/round-latency.md, row 6).
+// A proposal's fan-out fell from 7 ms to between 2 and 5 (journal/measurements/round-latency.md, row 6).
 func CountSendWorkers(recipientCount int) int {
 	if recipientCount < 2*minRecipientsPerWorker {
 		return 1

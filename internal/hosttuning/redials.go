@@ -8,7 +8,7 @@ import (
 
 // RedialRateVariable names the environment variable that limits a node's redials per second. It is unset by default,
 // because a node with its own machine can redial every peer each second. On a host with more nodes than cores, the
-// attempts and their handshakes would take the cores from voting. A start fell from 133 to 103 s of CPU (journal/peer-links.md).
+// attempts and their handshakes would take the cores from voting. A start fell from 133 to 103 s of CPU (journal/decisions/peer-links.md).
 const RedialRateVariable = "LAKETON_REDIALS_PER_SECOND"
 
 // ComputeRedialRate returns the value of [RedialRateVariable] for nodeCount of memberCount members on coreCount cores. The handshakes of

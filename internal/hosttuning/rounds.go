@@ -5,7 +5,7 @@ import "time"
 // ComputeRoundDelay returns how long CPU-bound background work waits on a shared host, where the
 // same work on all nodes at once takes every core. It waits from just before a slot until just after
 // its commit, for at most three quarters of a period, and not at all in a stall. slotAge and commitAge are the times since
-// the slot's start and the latest commit. Without it, 99 new proofs at 300 processes cost 10 slots (journal/evidence-delivery.md).
+// the slot's start and the latest commit. Without it, 99 new proofs at 300 processes cost 10 slots (journal/decisions/evidence-delivery.md).
 func ComputeRoundDelay(period, slotAge, commitAge time.Duration) time.Duration {
 	margin := period / 8
 	switch {

@@ -17,7 +17,7 @@ const (
 // ResetTimerSlack leaves a large inherited timer slack to the runtime's monitor thread, whose
 // wake-ups it saves. On the other threads it would stretch the scheduler's sleep before it steals
 // a goroutine, and with it each parallel step of a coordinator. The median wait fell by up to 5 ms
-// (journal/round-latency.md, rows 14 and 15).
+// (journal/measurements/round-latency.md, rows 14 and 15).
 func ResetTimerSlack() {
 	if slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err != nil || time.Duration(slack) <= defaultTimerSlack {
 		return

@@ -9,7 +9,7 @@ import (
 
 // StartBarrierVariable names the environment variable with the first of two inherited descriptors: the read and the write end of a pipe
 // that all nodes of one host share. It is unset by default. Without it, the handshakes of the first of 1,000 nodes take the cores
-// and delay the syncs of the others, so that the last one started after 110 s (journal/thousand-on-one-host.md).
+// and delay the syncs of the others, so that the last one started after 110 s (journal/measurements/thousand-on-one-host.md).
 const StartBarrierVariable = "LAKETON_START_BARRIER_FD"
 
 // startBarrierTimeout bounds the wait for a node that waits for something else.

@@ -14,7 +14,7 @@ import (
 // WakeTimer signals a channel once when it is created, and then at each expiry of
 // a timerfd. Runtime timers round up to a millisecond and are subject to the
 // process's timer slack, and either would delay every slot. With the raw system calls, a
-// member sleeps 23 times in a slot instead of 27 (13 members, journal/wake-ups.md).
+// member sleeps 23 times in a slot instead of 27 (13 members, journal/measurements/wake-ups.md).
 type WakeTimer struct {
 	file       *os.File
 	descriptor int

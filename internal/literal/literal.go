@@ -56,7 +56,7 @@ func ParseDuration(text string) (time.Duration, error) {
 }
 
 // ParseTime parses a date and time with an explicit zone, in the grammar that
-// docs/formats.md gives for start_time. It refuses a leap second, and an instant
+// docs/reference/formats.md gives for start_time. It refuses a leap second, and an instant
 // outside the years 0000 to 9999 in UTC.
 func ParseTime(text string) (time.Time, error) {
 	groups := timeSyntax.FindStringSubmatch(trimSpace(text))

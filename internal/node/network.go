@@ -73,7 +73,7 @@ func (n *node) openMesh(linkKey crypto.Signer, peers []transport.Peer) (transpor
 }
 
 // computeBackgroundDelay keeps the handshakes on a shared host between its rounds. While 68 of 300 members restarted
-// every 5 s, the share served under honest coordinators rose from 94% to over 99% (journal/one-host-faults.md).
+// every 5 s, the share served under honest coordinators rose from 94% to over 99% (journal/measurements/one-host-faults.md).
 func (n *node) computeBackgroundDelay() time.Duration {
 	committedAt := time.Duration(n.engine.CommittedAt.Load())
 	if committedAt == 0 {

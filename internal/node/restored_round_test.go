@@ -12,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// Expected failure: the node has the inputs of an intact one without a quorum (journal/bug-restored-node-reports-delivered-round.md).
+// Expected failure: the node has the inputs of an intact one without a quorum (journal/bugs/restored-node-reports-delivered-round.md).
 func TestKnownIssueRestoredNodeReportsDeliveredRoundLeaderless(t *testing.T) {
 	t.Parallel()
 	// The first round after the backup can really fail on a busy host, and the steps are then repeated.

@@ -331,7 +331,7 @@ func TestPeersResolveStoredDispute(t *testing.T) {
 	require.NoFileExists(t, path)
 }
 
-// Expected failure: the node has the same inputs as in a network whose authentic handover this is (journal/bug-first-handover-wins.md).
+// Expected failure: the node has the same inputs as in a network whose authentic handover this is (journal/bugs/first-handover-wins.md).
 func TestKnownIssueIsolatedNodeTrustsForgedHandover(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
@@ -343,7 +343,7 @@ func TestKnownIssueIsolatedNodeTrustsForgedHandover(t *testing.T) {
 	knownissue.RequireReproduced(t, cluster.Trust.GetHandover(1) != nil)
 }
 
-// Expected failure: the liar looks like a flooded honest port, and the caller like a holder of retired keys (journal/bug-flood-hides-handover-of-few-ports.md).
+// Expected failure: the liar looks like a flooded honest port, and the caller like a holder of retired keys (journal/bugs/flood-hides-handover-of-few-ports.md).
 // TestLiarThatWithholdsHandoverDoesNotPreventStart is the control.
 func TestKnownIssueLiarHoldsStartWithoutRouteToHonestPort(t *testing.T) {
 	t.Parallel()
@@ -361,7 +361,7 @@ func TestKnownIssueLiarHoldsStartWithoutRouteToHonestPort(t *testing.T) {
 	knownissue.RequireReproduced(t, !hasOpenedLinks.Load())
 }
 
-// Expected failure: a former member has no links, on which alone digests are compared (journal/bug-leaver-stays-disputed.md).
+// Expected failure: a former member has no links, on which alone digests are compared (journal/bugs/leaver-stays-disputed.md).
 // TestPeersResolveStoredDispute is the control.
 func TestKnownIssueLeaverStaysDisputed(t *testing.T) {
 	t.Parallel()

@@ -1,5 +1,5 @@
 // Package observation defines a node's signed and stamped observations of the members, and computes
-// the service report from them. It needs only the trust store. See docs/service-report.md.
+// the service report from them. It needs only the trust store. See docs/guides/service-report.md.
 package observation
 
 import (

@@ -66,7 +66,7 @@ func TestBundleImportKeepsEveryAuthenticCertificate(t *testing.T) {
 	}
 }
 
-// Expected failure: leaked keys could have appended the same batches to an authentic bundle (journal/bug-bundle-import-drops-certificates.md).
+// Expected failure: leaked keys could have appended the same batches to an authentic bundle (journal/bugs/bundle-import-drops-certificates.md).
 func TestKnownIssueOldBundleImportFailsAfterCheckpoint(t *testing.T) {
 	t.Parallel()
 	network := newNetwork()

@@ -11,7 +11,7 @@ import (
 
 // Package curve decodes, validates, hashes and adds points. gnark-crypto, which is
 // fast but not constant-time, computes the pairing of single checks and sees only
-// validated public points. See journal/pairing-check.md.
+// validated public points. See journal/measurements/pairing-check.md.
 
 // The BLS ciphersuites: minimal signature size, with proofs of possession.
 const (

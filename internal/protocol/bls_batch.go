@@ -31,7 +31,7 @@ type pairBuilder func(points []curve.G1, coefficients []byte) (keys []curve.G2, 
 //
 // The coefficients are drawn after the batch is fixed, so an invalid batch passes
 // with probability 2^-64, which is also that of the subgroup check.
-// See journal/audit-batch-verification.md.
+// See journal/decisions/audit-batch-verification.md.
 func verifyLinearCombination(checks []aggregateCheck, ciphersuite string, buildPairs pairBuilder) bool {
 	encoded, messages := make([][48]byte, len(checks)), make([][]byte, len(checks))
 	for index, check := range checks {

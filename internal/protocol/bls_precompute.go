@@ -10,7 +10,7 @@ import (
 )
 
 // This file does the part of a pairing check that needs no signature, before the
-// certificate arrives. See journal/pairing-check.md.
+// certificate arrives. See journal/measurements/pairing-check.md.
 
 // precomputedLoop is the Miller loop of the hash of message with one aggregate key.
 type precomputedLoop struct {

@@ -11,7 +11,7 @@ import (
 )
 
 // A trust store keeps each member record once, in the handover that introduced it, and
-// builds the verifier of a retired member set on demand. See journal/old-networks.md.
+// builds the verifier of a retired member set on demand. See journal/decisions/old-networks.md.
 const (
 	// snapshotInterval is the number of member sets from one complete list of records to the next.
 	snapshotInterval = 64

@@ -20,7 +20,7 @@ const (
 
 // transferWindow sizes requests by the delay of their responses, as LEDBAT (RFC 6817) does. A response
 // occupies the node's link for its transfer time, and a round's messages wait behind it. So that
-// time is kept near a sixteenth of a period, whatever the link's rate (journal/history-repair.md), or an eighth on a long path.
+// time is kept near a sixteenth of a period, whatever the link's rate (journal/decisions/history-repair.md), or an eighth on a long path.
 type transferWindow struct {
 	// size is the number of batches in one request.
 	size int

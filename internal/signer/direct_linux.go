@@ -35,7 +35,7 @@ const (
 
 // directFile writes records by Linux AIO to a descriptor opened with O_DIRECT.
 // One thread then overlaps both copies and the signature, for a third of the
-// CPU time of a goroutine per copy (journal/vote-log.md).
+// CPU time of a goroutine per copy (journal/decisions/vote-log.md).
 type directFile struct {
 	diskFile
 	direct     *os.File

@@ -145,7 +145,7 @@ func TestInterruptedUpgradeIsHarmless(t *testing.T) {
 	}
 }
 
-// Expected failure: only the ids below MaxMemberCount get an empty record (journal/bug-joiner-lacks-matches-after-moves.md).
+// Expected failure: only the ids below MaxMemberCount get an empty record (journal/bugs/joiner-lacks-matches-after-moves.md).
 func TestKnownIssueHighMemberIDHasNoEmptyRecord(t *testing.T) {
 	records := loadReleasedMachine(t).startSigner(t).GetNonceRecords()
 	require.Equal(t, RecordEmpty, records.GetRecord(protocol.MaxMemberCount-1), "control")

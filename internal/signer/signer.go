@@ -173,7 +173,7 @@ func (s *Signer) SignAndPrecompute(request Request, next protocol.Statement, pre
 	})
 }
 
-// SignInRound is Sign, and uses the sync of a prepare vote for the rest of its round (journal/pairing-check.md).
+// SignInRound is Sign, and uses the sync of a prepare vote for the rest of its round (journal/measurements/pairing-check.md).
 // verifier is that of the request's member set, or nil.
 func (s *Signer) SignInRound(request Request, verifier *protocol.Verifier) (Signed, error) {
 	prepare, commit := request.Statement, request.Statement

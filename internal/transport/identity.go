@@ -69,7 +69,7 @@ func newIdentity(signer crypto.Signer, networkID [32]byte) (*identity, error) {
 		// configureTLS replaces chain verification with a comparison to the pinned keys.
 		InsecureSkipVerify: true, //nolint:gosec
 		NextProtos:         []string{formatProtocolName(networkID)},
-		// The cheapest key exchange in this TLS library; see journal/peer-links.md.
+		// The cheapest key exchange in this TLS library; see journal/decisions/peer-links.md.
 		CurvePreferences:            []tls.CurveID{tls.CurveP256},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

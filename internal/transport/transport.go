@@ -157,7 +157,7 @@ type Config struct {
 	// ControlDatagramSocket, if set, is called for each UDP socket before it is bound.
 	ControlDatagramSocket func(socket syscall.RawConn) error
 	// RedialsPerSecond, if positive, limits the repeated connection attempts to all peers together. It delays a heal, so
-	// set it only if many nodes share a host, whose cores their handshakes would saturate. See journal/peer-links.md.
+	// set it only if many nodes share a host, whose cores their handshakes would saturate. See journal/decisions/peer-links.md.
 	RedialsPerSecond int
 	// GetDialDelay, if set beside RedialsPerSecond, postpones each attempt until it returns 0. It is called concurrently.
 	GetDialDelay func() time.Duration

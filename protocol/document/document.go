@@ -1,7 +1,7 @@
 // Package document has the JSON documents that nodes serve and users save, and verifies them offline.
 //
 // A verifier trusts only the genesis and a document's canonical bytes. It refuses a document whose
-// other fields differ from those. docs/http-api.md describes the fields.
+// other fields differ from those. docs/reference/http-api.md describes the fields.
 package document
 
 import (

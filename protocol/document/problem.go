@@ -9,7 +9,7 @@ type (
 	ProblemType = document.ProblemType
 )
 
-// The causes of refusals, which docs/http-api.md explains.
+// The causes of refusals, which docs/reference/http-api.md explains.
 const (
 	ProblemBatchNotFound    = document.ProblemBatchNotFound
 	ProblemBatchPruned      = document.ProblemBatchPruned

@@ -1,4 +1,4 @@
-// A verifier of Laketon documents that implements docs/formats.md and shares no code with the Go implementation.
+// A verifier of Laketon documents that implements docs/reference/formats.md and shares no code with the Go implementation.
 
 import { equalBytes } from '@noble/curves/utils.js';
 import { sha256 } from '@noble/hashes/sha2.js';

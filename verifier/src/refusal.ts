@@ -1,4 +1,4 @@
-/** Input breaks a rule of docs/formats.md. Any other exception is a defect of the verifier. */
+/** Input breaks a rule of docs/reference/formats.md. Any other exception is a defect of the verifier. */
 export class RefusalError extends Error {}
 
 export function requireCondition(condition: unknown, reason: string): asserts condition {

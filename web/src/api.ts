@@ -1,4 +1,4 @@
-// The parts of the node's answers that the page reads; docs/http-api.md describes them.
+// The parts of the node's answers that the page reads; docs/reference/http-api.md describes them.
 
 export type { Certificate, Seal } from "../../verifier/src/client/documents.ts";
 

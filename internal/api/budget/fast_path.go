@@ -13,7 +13,7 @@ import (
 
 // net/http doubles the CPU time and the memory of a small HTTP/1 request: it has three buffers and a second goroutine, and
 // allocates for each header. So a connection offers each request that arrives alone, whole and in the plainest form to
-// Config.ServePlainRequest. net/http learns of a connection only with its first other input (journal/request-overload.md).
+// Config.ServePlainRequest. net/http learns of a connection only with its first other input (journal/decisions/request-overload.md).
 
 const (
 	// minEvictedIdleTime makes it unlikely that the client is just reusing a connection that is evicted.

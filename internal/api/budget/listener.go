@@ -4,7 +4,7 @@
 // net/http has limits for each connection and each stream, whose product is many gigabytes,
 // and it allocates before and after a handler runs. So the accounting is below it: each
 // connection holds one lease, which grows before net/http sees the input that needs the
-// memory. A connection whose lease cannot grow is reset. See journal/api-memory.md.
+// memory. A connection whose lease cannot grow is reset. See journal/decisions/api-memory.md.
 package budget
 
 import (

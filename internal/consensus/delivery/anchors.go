@@ -8,7 +8,7 @@ import (
 )
 
 // minLargeSetSize is the size from which one node cannot afford several frames for each member in a slot. Anchors then go through the
-// collectors. A bundle takes the TLS link, where a loss costs a round trip, so a smaller set sends datagrams. See journal/group-collectors.md.
+// collectors. A bundle takes the TLS link, where a loss costs a round trip, so a smaller set sends datagrams. See journal/decisions/group-collectors.md.
 const minLargeSetSize = 3*maxSiteGroupSize + 1
 
 // IsLargeSet reports whether the member set of m has at least minLargeSetSize members.

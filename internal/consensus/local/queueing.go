@@ -12,7 +12,7 @@ const (
 )
 
 // GetQueueingDelay returns the part of the measured phase timeout that distance does not explain. It is 0 in a healthy cluster.
-// An earlier retry would only join its predecessor in a queue, so retry intervals grow with it. See journal/overload.md.
+// An earlier retry would only join its predecessor in a queue, so retry intervals grow with it. See journal/decisions/overload.md.
 func (m *Member) GetQueueingDelay() time.Duration {
 	return m.GetMeasuredPhaseTimeout(1) - m.getUnloadedPhaseTimeout()
 }

@@ -49,7 +49,7 @@ func (m *Member) SampleLateness() {
 }
 
 // GetSchedulingDelay returns how much longer a phase may take because this member lacks CPU time. It is 0 unless timers are late.
-// See journal/overload.md.
+// See journal/decisions/overload.md.
 func (m *Member) GetSchedulingDelay() time.Duration { return m.Latencies.Timer.delay }
 
 // GetTimeoutExtension returns the part of the scheduling delay that the phase timeout does not cover yet. It is not in that timeout,

@@ -7,7 +7,7 @@ import (
 )
 
 // A header records the outcome of the due batch, SealLag earlier, and may record the seal of its parent, which the next header
-// must then repeat. Only the former can void a batch, so only its omission is audited. See journal/early-seals.md.
+// must then repeat. Only the former can void a batch, so only its omission is audited. See journal/decisions/early-seals.md.
 
 // isDueSealFinal reports whether the head has recorded the seal of the due batch. The head's certificate
 // then stands for the leader's signature, the availability and the due batch's certificate, and no other claim matters.

@@ -10,7 +10,7 @@ import (
 )
 
 // The open batches are the last SealLag, whose seals no header records yet. Only a seal's verification needs
-// them, so a member can continue without one whose every copy is lost. See journal/lost-open-batches.md.
+// them, so a member can continue without one whose every copy is lost. See journal/decisions/lost-open-batches.md.
 
 // selectLastRun returns the longest suffix of values whose batches are consecutive.
 func selectLastRun[T any](values []T, getBatch func(T) uint64) []T {

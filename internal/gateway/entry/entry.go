@@ -1,5 +1,5 @@
 // Package entry defines the signed and hashed formats of the entry stream, and the proof of one entry.
-// It performs no I/O. docs/formats.md gives the byte layouts.
+// It performs no I/O. docs/reference/formats.md gives the byte layouts.
 package entry
 
 import (

@@ -17,7 +17,7 @@ import (
 )
 
 // In a large network, the requests for the shards of a small batch cost far more than their bytes.
-// One member of each group, its relay, then rebuilds the batch for the others. See journal/gateway-process.md.
+// One member of each group, its relay, then rebuilds the batch for the others. See journal/decisions/gateway-process.md.
 const (
 	minRelayDataShardCount = 16
 	minRelayGroupSize      = 4

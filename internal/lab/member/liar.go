@@ -62,7 +62,7 @@ func newLiar(m *member, handler transport.Handler) (*liar, error) {
 type voteKeyTable map[protocol.MemberID]*blst.SecretKey
 
 // signJointVote signs with the sum of the keys. One signature per key would let the
-// liars' forgeries starve the honest members on the same machine (journal/fault-lab.md).
+// liars' forgeries starve the honest members on the same machine (journal/decisions/fault-lab.md).
 func (keys voteKeyTable) signJointVote(ids []protocol.MemberID, message []byte) protocol.VoteShare {
 	var sum blst.SecretKey
 	for _, id := range ids {

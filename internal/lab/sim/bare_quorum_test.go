@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The target gets only q-1 replies, so a rule that needs q after a pause or a restart stalls the cluster (journal/bug-stale-machine.md).
+// The target gets only q-1 replies, so a rule that needs q after a pause or a restart stalls the cluster (journal/bugs/stale-machine.md).
 func TestBareQuorumResumesAfterPauseAndRestart(t *testing.T) {
 	for memberCount := 4; memberCount <= 6; memberCount++ {
 		s := startHealthyCluster(t, 1, memberCount)

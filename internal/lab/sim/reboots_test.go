@@ -33,7 +33,7 @@ func runUntilVoting(s *Simulation, targets []*member, batch uint64, timeout time
 }
 
 // The member count is a multiple of 3, so the honest members are one more than a quorum, and no operator acts.
-// Each timeout is the simulated time that skip votes alone take (journal/abstentions.md).
+// Each timeout is the simulated time that skip votes alone take (journal/decisions/abstentions.md).
 // With 300 members, a stall after reboots also lasts until abstentions have ended the reserved rounds.
 func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 	pauseMember := func(m *member) {

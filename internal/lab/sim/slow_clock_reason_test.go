@@ -24,7 +24,7 @@ func listReasonsOfSlowVoter(t *testing.T, delay, lag time.Duration) map[consensu
 	return reasons
 }
 
-// Expected failure: to this voter, its own lag looks like a coordinator's postdating of a late header (journal/bug-slow-clock-reports-network-delay.md).
+// Expected failure: to this voter, its own lag looks like a coordinator's postdating of a late header (journal/bugs/slow-clock-reports-network-delay.md).
 func TestKnownIssueSlowClockReportsNetworkDelay(t *testing.T) {
 	t.Parallel()
 	isReproduced := false

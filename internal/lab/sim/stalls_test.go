@@ -230,7 +230,7 @@ func TestMembersAreCurrentSoonAfterClocksReturn(t *testing.T) {
 	}
 }
 
-// The time bound is sized as docs/how-it-works.md says.
+// The time bound is sized as docs/concepts/how-it-works.md says.
 func TestEverySlotGetsBatchAtLongRoundTrip(t *testing.T) {
 	for roundTripMillis, maxErrorMillis := range map[int]uint32{160: 320, 220: 440} {
 		t.Run(fmt.Sprint(roundTripMillis), func(t *testing.T) {

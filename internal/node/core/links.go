@@ -118,7 +118,7 @@ func (links *Links) SendFrame(frame transport.Frame, recipients ...protocol.Memb
 const maxInlineDatagramCount = 40
 
 // PerformSends leaves a large fan-out of datagrams, which have no order, to another goroutine. A collector's
-// own vote and its own clients would otherwise wait for it (journal/wide-area-round.md).
+// own vote and its own clients would otherwise wait for it (journal/decisions/wide-area-round.md).
 func (links *Links) PerformSends(sends []consensus.Send) {
 	isStream := func(send consensus.Send) bool { return send.Delivery == wire.DeliveryStream }
 	if countRecipients(sends) > maxInlineDatagramCount {

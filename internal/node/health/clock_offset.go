@@ -35,7 +35,7 @@ type clockSample struct {
 // ClockMonitor estimates the offset of this node's wall clock from the median of
 // its peers' clocks, by round trips as NTP does. An anchor cannot show that
 // offset: a member takes it when its own clock reads the slot's start, however
-// wrong that clock is (journal/operations.md). Samples refer to the monotonic
+// wrong that clock is (journal/decisions/operations.md). Samples refer to the monotonic
 // clock, so a step of the wall clock shows at once.
 type ClockMonitor struct {
 	trust        *protocol.TrustStore

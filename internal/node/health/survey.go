@@ -37,7 +37,7 @@ const (
 
 // Survey learns which members can vote. A signature in the latest certificate shows that for a
 // quorum. The other members are asked, but only for the metrics, for the status page or during a stall,
-// so a healthy node that nobody monitors sends nothing (journal/node-health.md).
+// so a healthy node that nobody monitors sends nothing (journal/decisions/node-health.md).
 type Survey struct {
 	self  protocol.MemberID
 	trust *protocol.TrustStore

@@ -40,7 +40,7 @@ func TestLostApprovalsAreRestoredOrReportedAfterRestart(t *testing.T) {
 	})
 }
 
-// Expected failure: only the memory of the killed process held a second copy (journal/bug-kill-before-file-check.md).
+// Expected failure: only the memory of the killed process held a second copy (journal/bugs/kill-before-file-check.md).
 func TestKnownIssueKillBeforeFileCheckLosesApprovals(t *testing.T) {
 	restartAfterDeletion := func(hasChecked bool) error {
 		directory, monitor := t.TempDir(), statefile.NewMonitor(slog.New(slog.DiscardHandler))

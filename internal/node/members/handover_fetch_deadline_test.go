@@ -153,7 +153,7 @@ func TestOnlyRecentHandoverDuringFetchIsCurrent(t *testing.T) {
 	require.False(t, hasCurrentHandover(trust.CopyUpTo(0), unixMillis, unixMillis))
 }
 
-// Expected failure: the six queries of the search take over fetchTimeout in all (journal/bug-slow-search-hides-handover.md).
+// Expected failure: the six queries of the search take over fetchTimeout in all (journal/bugs/slow-search-hides-handover.md).
 func TestKnownIssueSlowSearchHidesHandover(t *testing.T) {
 	t.Parallel()
 	const heldCount = 62

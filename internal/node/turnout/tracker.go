@@ -2,7 +2,7 @@
 //
 // A certificate holds only the fastest quorum. So each member repeats its vote of a sampled round to a few aggregators,
 // however late it signed, and each aggregator sends everyone the sum. Colluders can vote only to each other,
-// and omit honest votes, so a member counts if most sums contain it. See journal/quorum-margin.md.
+// and omit honest votes, so a member counts if most sums contain it. See journal/decisions/quorum-margin.md.
 package turnout
 
 import (

@@ -1,7 +1,7 @@
 // Package remote runs a member's signer as a process of its own, and connects nodes to it over mutual TLS.
 //
 // Package guard decides what is signed, so safety depends neither on a node nor on this package. The
-// lease only keeps a member's nodes from getting in each other's way. docs/signer.md describes both.
+// lease only keeps a member's nodes from getting in each other's way. docs/guides/signer.md describes both.
 package remote
 
 import (

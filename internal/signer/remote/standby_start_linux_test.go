@@ -99,7 +99,7 @@ func TestNewStandbyGetsWithheldHandoverFromSigner(t *testing.T) {
 	f.WaitForStatus(f.startEmptyStandby(2), func(*document.Status) bool { return true })
 }
 
-// Expected failure: the node reads the signer's address records only after its wait (journal/bug-new-node-ignores-signer-addresses.md).
+// Expected failure: the node reads the signer's address records only after its wait (journal/bugs/new-node-ignores-signer-addresses.md).
 func TestKnownIssueLiarHoldsNewNodeDespiteSignerAddresses(t *testing.T) {
 	t.Parallel()
 	f := createFixture(t, nodetest.GetParameters())
@@ -144,7 +144,7 @@ func TestKnownIssueLiarHoldsNewNodeDespiteSignerAddresses(t *testing.T) {
 	f.WaitForStatus(standby, func(status *document.Status) bool { return status.PeerCount > 0 })
 }
 
-// Expected failure: the node asks its signer for handovers only if a port shows a certificate (journal/bug-rotated-standby-stays-not-a-member.md).
+// Expected failure: the node asks its signer for handovers only if a port shows a certificate (journal/bugs/rotated-standby-stays-not-a-member.md).
 func TestKnownIssueStandbyWithoutGenesisKeysIgnoresSignerHandovers(t *testing.T) {
 	t.Parallel()
 	f := createFixture(t, nodetest.GetParameters())

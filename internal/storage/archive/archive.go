@@ -1,5 +1,5 @@
 // Package archive stores verified certificates and the history tree on disk.
-// docs/archive-format.md describes every byte.
+// docs/reference/archive-format.md describes every byte.
 //
 // A record's file and offset follow from its batch, so batches may arrive in
 // any order and no index exists. The set of stored batches is only a hint:

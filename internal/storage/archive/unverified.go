@@ -13,7 +13,7 @@ import (
 
 // A stored header authenticates its ancestors by their hashes, but not their signatures, which cost a hundred times
 // more to check. PutAncestors therefore marks batches as unverified, durably and before it writes them. Each read of a
-// marked batch checks its signature, until VerifyNextRun removes the mark. See journal/old-networks.md.
+// marked batch checks its signature, until VerifyNextRun removes the mark. See journal/decisions/old-networks.md.
 const (
 	unverifiedName = "unverified"
 	// maxUnsyncedAncestorCount keeps a sync short, because the vote log may share the disk.

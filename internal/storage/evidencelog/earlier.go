@@ -13,7 +13,7 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
-// This file reads the statements that releases without the evidence table stored. docs/formats.md defines their files.
+// This file reads the statements that releases without the evidence table stored. docs/reference/formats.md defines their files.
 
 const (
 	// acceptedFileName is a ring of slots, each of which starts with one entry.

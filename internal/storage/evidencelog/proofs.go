@@ -1,5 +1,5 @@
 // Package evidencelog stores a node's proofs, and the statements that may become
-// half of one. docs/evidence.md describes the files. It verifies no signature.
+// half of one. docs/concepts/evidence.md describes the files. It verifies no signature.
 package evidencelog
 
 import (

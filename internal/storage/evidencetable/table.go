@@ -2,7 +2,7 @@
 //
 // One goroutine, the owner, reads and changes the table. Its changes stay in memory until a [Commit]
 // has written them on another goroutine, so the owner never waits for a sync. A crash leaves the state
-// at some call of [Table.BeginCommit]. See journal/evidence-store.md.
+// at some call of [Table.BeginCommit]. See journal/decisions/evidence-store.md.
 package evidencetable
 
 import (

@@ -24,7 +24,7 @@ const (
 
 // Cache remembers the handovers that a user's commands have verified, as a log with a validation record.
 // It reads as empty if either is damaged, or was written for another genesis or under another secret.
-// Any number of processes may share its directory. See journal/old-networks.md.
+// Any number of processes may share its directory. See journal/decisions/old-networks.md.
 type Cache struct {
 	directory  string
 	key        *validationKey

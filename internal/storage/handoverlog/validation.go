@@ -22,7 +22,7 @@ import (
 //	version u8 || handoverCount u32 || HMAC-SHA256(secret, tag || version || genesis digest || those records of the log)
 //
 // Only a holder of the secret can write a valid one. Without one, a start validates everything,
-// so the file is never synced. See journal/start-up-validation.md.
+// so the file is never synced. See journal/decisions/start-up-validation.md.
 const ValidationFileName = "validated.mac"
 
 const (

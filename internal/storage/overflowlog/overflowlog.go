@@ -1,5 +1,5 @@
 // Package overflowlog stores, in a preallocated file, the certificates and handovers that the archive and the
-// handover log cannot sync in time, as on a full disk. docs/archive-format.md describes the format.
+// handover log cannot sync in time, as on a full disk. docs/reference/archive-format.md describes the format.
 package overflowlog
 
 import (

@@ -1,5 +1,5 @@
 // Package recordlog frames, writes and repairs the records of the handover, seal, overflow and evidence logs.
-// Each of those decides only what a record holds and where it goes. See journal/record-log.md.
+// Each of those decides only what a record holds and where it goes. See journal/decisions/record-log.md.
 package recordlog
 
 import (

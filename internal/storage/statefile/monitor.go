@@ -1,5 +1,5 @@
 // Package statefile detects that a state file of a running process was deleted, replaced or truncated,
-// reports that, and has the file's owner write again what it still holds. See journal/state-files.md.
+// reports that, and has the file's owner write again what it still holds. See journal/decisions/state-files.md.
 //
 // A check is one stat(2), and takes the owner's lock only after a mismatch. A nil *Monitor or *File
 // is valid: it performs the requested writes and watches nothing.

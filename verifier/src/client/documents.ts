@@ -1,4 +1,4 @@
-// Verified answers, with the keys of docs/http-api.md. JSON.stringify gives a file that `laketon verify` accepts.
+// Verified answers, with the keys of docs/reference/http-api.md. JSON.stringify gives a file that `laketon verify` accepts.
 
 interface BatchFields {
   readonly batch: number;

@@ -1,5 +1,5 @@
 // Command corpus writes valid documents and mutants with the verdicts of the Go
-// verifier, for comparison with another verifier. docs/formats.md describes the output.
+// verifier, for comparison with another verifier. docs/reference/formats.md describes the output.
 package main
 
 import (
