@@ -37,6 +37,7 @@ type devnetRun struct {
 	duration, readyTimeout time.Duration
 	parameterValues        *parameterFlags
 	hasGateways            bool
+	isPipelined            bool
 	// hasStartedNodes means that directory holds logs.
 	hasStartedNodes bool
 }
@@ -59,6 +60,7 @@ It stops its nodes when it exits. It does not restart a node that dies.`,
 	flags.StringVar(&run.directory, "dir", "", "`directory` to create or reuse (default: a temporary one, removed on exit)")
 	flags.IntVar(&run.basePort, "base-port", 7000, "first `port`; member i has peer port base+2i and API port base+2i+1; 0 chooses a free range")
 	flags.BoolVar(&run.hasGateways, "gateways", false, "also run each member's gateway, on the ports after the nodes'; --max-batch-mib then defaults to 8")
+	flags.BoolVar(&run.isPipelined, "pipelined-round", false, "set pipelined_round in each member's configuration")
 	flags.DurationVar(&run.duration, "duration", 0, "how long to run once every node is ready (default: until interrupted)")
 	flags.DurationVar(&run.readyTimeout, "ready-timeout", 5*time.Minute, "how long the nodes may take to become ready")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -184,6 +186,9 @@ func (run *devnetRun) prepareDirectory(ctx context.Context, parameters protocol.
 	manifest, err := devnet.BuildManifest(run.directory, executable, "run")
 	if err == nil && !isNew {
 		err = run.checkReuse(genesis, manifest)
+	}
+	if err == nil && run.isPipelined {
+		err = devnet.EnablePipelinedRound(manifest)
 	}
 	if err == nil {
 		err = devnet.RecordValidatedGenesis(genesis, manifest.ListConfigFiles())

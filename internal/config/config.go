@@ -77,6 +77,8 @@ type Config struct {
 	SealClientCAFile, MembersClientCAFile string
 	LogLevel                              slog.Level
 	LogsJSON                              bool
+	// IsPipelined is the key pipelined_round. All members and their signers need the same value.
+	IsPipelined bool
 	// Unlocker is set by the caller if KeyFile may be encrypted.
 	Unlocker *Unlocker
 	// Signer is nil unless another process holds the online keys and the vote log. KeyFile is then unused, and VoteLogFile only locates member.set and the copy of the proofs.
@@ -86,6 +88,14 @@ type Config struct {
 // GetVoteLogPaths returns the copy of the vote log in the data directory, then the copy beside the keys.
 func (config *Config) GetVoteLogPaths() [2]string {
 	return [2]string{filepath.Join(config.DataDirectory, signer.LogFileName), config.VoteLogFile}
+}
+
+// FormatPipelinedKey returns the line of a node's or a signer's file that sets pipelined_round, or "" for its default.
+func FormatPipelinedKey(isPipelined bool) string {
+	if !isPipelined {
+		return ""
+	}
+	return "pipelined_round = true\n"
 }
 
 // configFile is the TOML document.
@@ -109,6 +119,7 @@ type configFile struct {
 	// The keys below are optional, and a new file omits them.
 	EvidenceMaxBytes        *int64 `toml:"evidence_max_bytes,omitempty"`
 	LogFormat               string `toml:"log_format,omitempty"`
+	IsPipelined             bool   `toml:"pipelined_round,omitempty"`
 	PrivilegedListenAddress string `toml:"privileged_listen_address,omitempty"`
 	MetricsListenAddress    string `toml:"metrics_listen_address,omitempty"`
 	MembersTokenFile        string `toml:"members_token_file,omitempty"`
@@ -188,6 +199,7 @@ func (file *configFile) buildConfig(directory string) (config *Config, invalidKe
 		APIListenAddress:     file.APIListenAddress,
 		AllowsCleartextToken: file.AllowsCleartextToken,
 		IsJoining:            file.IsJoining,
+		IsPipelined:          file.IsPipelined,
 	}
 	if invalidKey, err := findInvalidKey([]keyResult{
 		{"genesis_file", resolvePath(directory, &config.GenesisFile, file.GenesisFile)},

@@ -137,7 +137,7 @@ type SignerConfig struct {
 	ListenAddress                                    string
 	Channel                                          Channel
 	LogLevel                                         slog.Level
-	LogsJSON                                         bool
+	LogsJSON, IsPipelined                            bool
 	Unlocker                                         *Unlocker
 }
 
@@ -158,6 +158,7 @@ type signerFile struct {
 	TrustedFile     string `toml:"node_certificates_file"`
 	LogLevel        string `toml:"log_level"`
 	LogFormat       string `toml:"log_format"`
+	IsPipelined     bool   `toml:"pipelined_round"`
 }
 
 // IsSignerFile reports whether the file at path is a signer's configuration rather than a node's.
@@ -179,7 +180,7 @@ func LoadSigner(path string) (*SignerConfig, error) {
 }
 
 func (file *signerFile) buildConfig(directory string) (config *SignerConfig, invalidKey string, err error) {
-	config = &SignerConfig{ListenAddress: file.ListenAddress, Channel: Channel{requiresListedPeer: true}}
+	config = &SignerConfig{ListenAddress: file.ListenAddress, Channel: Channel{requiresListedPeer: true}, IsPipelined: file.IsPipelined}
 	channel := &config.Channel
 	invalidKey, err = findInvalidKey([]keyResult{
 		{"genesis_file", resolvePath(directory, &config.GenesisFile, file.GenesisFile)},

@@ -64,6 +64,8 @@ type Config struct {
 	// Offenders is shared with the node's other services. It and Stamps may be nil.
 	Offenders *admission.Offenders
 	Stamps    payload.StampSource
+	// IsPipelined sets [safety.View.IsPipelined].
+	IsPipelined bool
 }
 
 // Engine is one member's state machine. It is not safe for concurrent use.
@@ -106,6 +108,7 @@ func New(config Config, now Instant) *Engine {
 	m.State = safety.NewState(cmp.Or(config.Trust, protocol.NewTrustStoreWithVerifier(nil, config.Genesis)), func(hash protocol.Hash) *protocol.Verifier {
 		return cmp.Or(e.payload.Successors.FindByHash(hash), new(Candidate)).Verifier
 	})
+	m.IsPipelined = config.IsPipelined
 	e.topology, e.payload, e.recovery = delivery.NewTopology(m, e.sender), payload.New(m, e.sender, config.Stamps), recovery.New(m, config.Signer)
 	e.voter = voter.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.recovery)
 	e.coordinator = coordinator.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.voter)

@@ -269,6 +269,7 @@ func (n *node) createEngine() error {
 	n.engine.Engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, MinSetNumber: n.minSetNumber, SelectKeys: n.identity.SelectKeys, Offenders: &n.admission.Offenders,
 		Self: n.identity.ID, Signer: voteLog, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)),
+		IsPipelined: n.config.IsPipelined,
 	}, n.clock.ReadInstant())
 	if n.signerClient != nil {
 		n.engine.Engine.SuspendSigning(n.clock.ReadInstant(), consensus.ReasonStandby)

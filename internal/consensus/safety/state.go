@@ -49,8 +49,12 @@ func (batch *Batch) BuildCertificate() *wire.Certificate {
 type View struct {
 	Trust    *protocol.TrustStore
 	Verifier *protocol.Verifier
-	Round    uint64
-	Head     *Batch
+	// IsPipelined selects the pipelined round, which keeps the pace while a bare quorum stalls. It is set before the first certificate.
+	// It is off by default because all members and signers must change at once: turn it on only in a whole test network.
+	// See journal/decisions/pipelined-round.md.
+	IsPipelined bool
+	Round       uint64
+	Head        *Batch
 	// Child holds the fields of the next header that Head determines.
 	Child *protocol.Header
 	Order protocol.CoordinatorOrder

@@ -122,6 +122,7 @@ func (r *runner) createMemberDirectory(entry devnet.Member) error {
 	addresses := r.Addresses[entry.ID]
 	configContent := fmt.Appendf(nil, "genesis_file = %q\nadvertised_address = %q\npeer_listen_address = %q\napi_listen_address = %q\napi_allow_cleartext_token = %t\nlog_level = %q\n",
 		filepath.Join("..", config.GenesisFileName), addresses.Peer, addresses.PeerListen, addresses.APIListen, addresses.API != addresses.APIListen, strings.ToLower(r.LogLevel.String()))
+	configContent = append(configContent, config.FormatPipelinedKey(r.Plan.IsPipelined)...)
 	return errors.Join(
 		atomicfile.CreateFile(entry.ConfigFile, configContent, 0o644),
 		atomicfile.CreateFile(entry.TokenFile, []byte(rand.Text()+"\n"), 0o600),

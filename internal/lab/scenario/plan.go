@@ -39,6 +39,7 @@ type Overrides struct {
 	// FormatVersion and RoundLead replace those of the genesis.
 	FormatVersion int
 	RoundLead     *time.Duration
+	IsPipelined   bool
 }
 
 // Plan is a validated scenario with definite members and times. Every machine computes the same one.
@@ -47,6 +48,7 @@ type Plan struct {
 	MemberCount, HostCount int
 	Duration               time.Duration
 	Parameters             protocol.Parameters
+	IsPipelined            bool
 	Setup
 	Layout Layout
 	// Sites holds the name of each member's site by id, or nothing. StatedSites holds those in the genesis.
@@ -86,6 +88,7 @@ func (scenario *Scenario) BuildPlan(overrides Overrides) (*Plan, error) {
 	plan := &Plan{
 		Name: scenario.Name, HostCount: cmp.Or(scenario.HostCount, overrides.HostCount), Parameters: scenario.Parameters, HasDefaultLimits: true, Exercises: scenario.Exercises,
 		MemberCount: cmp.Or(overrides.MemberCount, scenario.MemberCount),
+		IsPipelined: scenario.IsPipelined || overrides.IsPipelined,
 		Duration:    cmp.Or(overrides.Duration, time.Duration(scenario.Duration)),
 		Setup:       Setup{Seed: cmp.Or(overrides.Seed, scenario.Seed), Behaviours: scenario.Liars.Behaviours, FloodRate: scenario.Liars.FloodRate},
 	}

@@ -42,6 +42,8 @@ type Scenario struct {
 	Load         load.Config   `json:"load"`
 	Faults       []Fault       `json:"faults"`
 	Expectations []Expectation `json:"expect"`
+	// IsPipelined sets pipelined_round in each node and signer.
+	IsPipelined bool `json:"pipelined_round"`
 	// Gateways is nil in a run without them.
 	Gateways *Gateways `json:"gateways"`
 	// Exercises names the promises for which a run must have a case.

@@ -106,7 +106,7 @@ func (m *member) startProcessOnSide(storage *disk, side int) *process {
 	}
 	p.stamps = p.startStampClients()
 	config := consensus.Config{
-		Genesis: s.verifier, Self: m.id, Signer: p.signer, Stamps: p.stamps,
+		Genesis: s.verifier, Self: m.id, Signer: p.signer, Stamps: p.stamps, IsPipelined: s.scenario.IsPipelined,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Offenders: &p.admission.Offenders,
 	}
 	p.membership = p.connectMembership(&config)

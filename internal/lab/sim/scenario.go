@@ -23,6 +23,8 @@ type Scenario struct {
 	// AreProofsShared runs the evidence machine in each honest member.
 	AreProofsShared bool
 	Parameters      protocol.Parameters
+	// IsPipelined selects the pipelined round in every member.
+	IsPipelined bool
 	// The members with an id below AbsentGatewayCount run no gateway.
 	AbsentGatewayCount int
 	// AreStampsGuaranteed makes it a violation if an honest member that votes refuses a time request.
@@ -102,6 +104,9 @@ func NewWorldwideScenario(seed uint64, memberCount int) Scenario {
 // healthyParameters are those of a new network, unless the tests' flags change the version or the lead.
 var healthyParameters = protocol.GetDefaultParameters().UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
 
+// isPipelinedByDefault is set by the tests' flag -pipelined.
+var isPipelinedByDefault bool
+
 // setPeriod sets the period of parameters, and shortens a lead that is too long for it.
 func setPeriod(parameters *protocol.Parameters, periodMillis uint32) {
 	parameters.PeriodMillis, parameters.RoundLeadMillis = periodMillis, min(parameters.RoundLeadMillis, periodMillis*4/5)
@@ -110,7 +115,7 @@ func setPeriod(parameters *protocol.Parameters, periodMillis uint32) {
 // NewHealthyScenario returns a LAN cluster with default parameters and no fault.
 func NewHealthyScenario(seed uint64, memberCount int) Scenario {
 	return Scenario{
-		Seed: seed, MemberCount: memberCount, Parameters: healthyParameters,
+		Seed: seed, MemberCount: memberCount, Parameters: healthyParameters, IsPipelined: isPipelinedByDefault,
 		Network:      Conditions{MinDelay: 200 * time.Microsecond, Jitter: 2 * time.Millisecond},
 		MaxSyncDelay: time.Millisecond, LogBlockCount: signer.MinBlockCount, MaxClockSkew: 2 * time.Millisecond,
 		FaultDuration: 20 * time.Second,

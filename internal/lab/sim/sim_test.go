@@ -32,7 +32,9 @@ var (
 // TestMain sets a lower limit on the heap's size. Small runs would otherwise spend half their time in garbage collection and page faults.
 func TestMain(m *testing.M) {
 	untouched := make([]byte, 256<<20)
-	if flag.Parse(); *paceVersion == 1 {
+	flag.BoolVar(&isPipelinedByDefault, "pipelined", false, "run the pipelined round in every scenario")
+	flag.Parse()
+	if *paceVersion == 1 {
 		healthyParameters = protocol.GetDefaultParameters()
 	} else if *paceLead >= 0 {
 		healthyParameters.RoundLeadMillis = uint32(paceLead.Milliseconds())
@@ -54,7 +56,7 @@ type selection struct {
 func (selected selection) formatFlags() []string {
 	return []string{
 		fmt.Sprintf("-members=%d", selected.memberCount), fmt.Sprintf("-real=%t", selected.isReal),
-		"-behaviours=" + selected.behaviours, "-faults=" + selected.faults,
+		"-behaviours=" + selected.behaviours, "-faults=" + selected.faults, fmt.Sprintf("-pipelined=%t", isPipelinedByDefault),
 	}
 }
 

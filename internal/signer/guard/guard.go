@@ -43,6 +43,8 @@ type Config struct {
 	// Checkpoint is the latest durable result of TakeCheckpoint, or nil.
 	Checkpoint []byte
 	ReadClocks func() local.Instant
+	// IsPipelined sets [safety.View.IsPipelined].
+	IsPipelined bool
 }
 
 // Guard holds a member's vote log and its view of the chain. It is not safe for concurrent use.
@@ -73,6 +75,7 @@ type Guard struct {
 // New returns a guard at the state that config.Checkpoint and the vote log describe.
 func New(config Config) (*Guard, error) {
 	g := &Guard{config: config, now: config.ReadClocks(), state: safety.NewState(config.Keyring.trust, func(protocol.Hash) *protocol.Verifier { return nil })}
+	g.state.IsPipelined = config.IsPipelined
 	g.clock, g.restart.probe.ProcessID = voter.NewClockGuard(g.now), drawUint64()
 	g.pauses = pause.NewDetector(g.now.Monotonic, restart.PauseLimit)
 	g.forgetHorizon()

@@ -272,6 +272,7 @@ func (p *process) serveNodes(parent context.Context) error {
 	startTime := time.Now()
 	rules, err := guard.New(guard.Config{
 		Keyring: p.keyring, SyncHandovers: p.syncHandovers, OpenLog: p.openLog, Checkpoint: p.loadCheckpoint(),
+		IsPipelined: p.config.IsPipelined,
 		ReadClocks: func() local.Instant {
 			return local.Instant{Monotonic: time.Since(startTime), UnixNanos: p.ReadWallClock().UnixNano()}
 		},
