@@ -54,7 +54,7 @@ func (c *electionChecker) listTimelySpans(member protocol.MemberID) spans {
 	for index := range faults {
 		faults[index].end = faults[index].end.Add(settleDuration)
 	}
-	return voting.mergeSpans().subtractSpans(faults)
+	return voting.mergeSpans().subtractSpans(uniteSpans(faults, c.faults.stalls[member]))
 }
 
 // listTimelyTickets returns, by batch, the tickets that member had the time and the duty to announce, and counts those that only its gateway excuses.

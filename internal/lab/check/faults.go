@@ -20,6 +20,8 @@ type faultTimeline struct {
 	partitioned spans
 	// noQuorum is when no running member could reach a quorum of members that can sign.
 	noQuorum spans
+	// stalls is when a member was suspended by a stall, which is no outage.
+	stalls map[protocol.MemberID]spans
 	// dataLosses holds the instants at which a member's stored data was removed or rolled back.
 	dataLosses map[protocol.MemberID][]history.Instant
 }
@@ -32,8 +34,8 @@ type faultKey struct {
 func (c *availability) buildFaultTimeline() *faultTimeline {
 	timeline := &faultTimeline{
 		byKind: make(map[faultKey]spans), stopped: make(map[protocol.MemberID]spans),
-		outnumbered: make(map[protocol.MemberID]spans),
-		isolated:    make(map[protocol.MemberID]spans), dataLosses: make(map[protocol.MemberID][]history.Instant),
+		outnumbered: make(map[protocol.MemberID]spans), stalls: make(map[protocol.MemberID]spans),
+		isolated: make(map[protocol.MemberID]spans), dataLosses: make(map[protocol.MemberID][]history.Instant),
 	}
 	partition, laterTerms := &history.Partition{}, c.terms[1:]
 	for _, record := range c.Records {
@@ -41,6 +43,9 @@ func (c *availability) buildFaultTimeline() *faultTimeline {
 			timeline.updateReach(laterTerms[0].start, laterTerms[0].Verifier, partition)
 		}
 		switch {
+		case record.Stall != nil:
+			timeline.stalls[record.Stall.Member] = append(timeline.stalls[record.Stall.Member], span{record.Stall.Start, record.At})
+			continue
 		case record.Fault != nil:
 			timeline.setFault(record.At, record.Fault, true)
 		case record.Heal != nil:

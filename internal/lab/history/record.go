@@ -26,6 +26,7 @@ type Record struct {
 	Heal      *Fault       `json:"heal,omitempty"`
 	Partition *Partition   `json:"partition,omitempty"`
 	Clock     *ClockOffset `json:"clock,omitempty"`
+	Stall     *Stall       `json:"stall,omitempty"`
 	Usage     *Usage       `json:"usage,omitempty"`
 	Change    *Change      `json:"change,omitempty"`
 
@@ -126,6 +127,12 @@ const FaultSlowDisk FaultKind = "slow_disk"
 type Fault struct {
 	Kind    FaultKind           `json:"kind"`
 	Members []protocol.MemberID `json:"members"`
+}
+
+// Stall says that the process of Member was suspended from Start until Record.At. It is no outage: the member stays in the figures.
+type Stall struct {
+	Member protocol.MemberID `json:"member"`
+	Start  Instant           `json:"start"`
 }
 
 // Partition replaces the previous partition; one without Sides is the heal. Members on no side reach all.

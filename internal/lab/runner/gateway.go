@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/client"
@@ -83,11 +82,7 @@ func (s *supervisor) reconcileGateway() (err error) {
 	if s.gatewayProcess == nil {
 		s.gatewayProcess, err = s.runner.startProcess(s.gatewayIndex, s.buildGatewayCommand())
 	}
-	if s.hasAction(scenario.ActionPause) {
-		s.gatewayProcess.sendSignal(syscall.SIGSTOP)
-	} else {
-		s.gatewayProcess.sendSignal(syscall.SIGCONT)
-	}
+	s.gatewayProcess.setSuspended(causePause, s.hasAction(scenario.ActionPause))
 	return err
 }
 

@@ -128,6 +128,7 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 	defer r.abort(nil)
 	err = r.runCluster(ctx, lastWriteAt)
 	r.runOnAll(func(s *supervisor) error {
+		s.stopSchedules()
 		stopProcess(&s.gatewayProcess, terminationTimeout)
 		stopProcess(&s.process, terminationTimeout)
 		stopProcess(&s.secondProcess, terminationTimeout)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
@@ -56,10 +55,6 @@ func (s *supervisor) reconcileSigner() (err error) {
 		command := append(slices.Clone(entry.Command), "--signer-config", filepath.Join(directory, remotetest.ConfigFileName))
 		s.signerProcess, err = s.runner.startProcess(s.signerIndex, command)
 	}
-	if s.hasAction(scenario.ActionSignerPause) {
-		s.signerProcess.sendSignal(syscall.SIGSTOP)
-	} else {
-		s.signerProcess.sendSignal(syscall.SIGCONT)
-	}
+	s.signerProcess.setSuspended(causePause, s.hasAction(scenario.ActionSignerPause))
 	return err
 }

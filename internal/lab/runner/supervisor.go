@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -30,6 +28,9 @@ const terminationTimeout = 10 * time.Second
 type child struct {
 	*devnet.Process
 	isExitExpected atomic.Bool
+	// mutex guards suspensions.
+	mutex       sync.Mutex
+	suspensions suspensionCause
 }
 
 // supervisor applies faults to one member. Its operations run in order, on a goroutine other
@@ -50,8 +51,8 @@ type supervisor struct {
 	// hasFailedWrite lasts until the next start, because a node stops signing after a failed write or sync.
 	hasFailedWrite   bool
 	isUpgradePending bool
-	// stopThrottle ends the CPU limit in force, if it is not nil.
-	stopThrottle func()
+	// schedules holds the functions that end the CPU limit and the stalls in force.
+	schedules []func()
 	// recorded holds what the history says about the member.
 	recorded map[history.FaultKind]bool
 }
@@ -101,62 +102,13 @@ func (s *supervisor) reconcileProcesses() (err error) {
 	s.recordState(history.FaultImpaired, s.hasFailedWrite || s.hasAction(scenario.ActionBlockedDisk))
 	s.recordState(history.FaultDown, s.process == nil)
 	s.recordState(history.FaultPaused, s.hasAction(scenario.ActionPause))
-	s.scheduleProcess()
 	if !s.hasAction(scenario.ActionSecondProcess) {
 		stopProcess(&s.secondProcess, 0)
 	}
 	s.recordState(history.FaultStandby, s.secondProcess != nil && s.runner.hasSigner(s.entry.ID))
-	return s.reconcileGateway()
-}
-
-// scheduleProcess pauses, throttles or resumes the first process.
-func (s *supervisor) scheduleProcess() {
-	if s.stopThrottle != nil {
-		s.stopThrottle()
-		s.stopThrottle = nil
-	}
-	cpuShare, throttlePeriod := 1.0, defaultThrottlePeriod
-	for _, fault := range s.faults {
-		if fault.Action == scenario.ActionCPULimit {
-			cpuShare, throttlePeriod = cpuShare*fault.CPUShare, cmp.Or(time.Duration(fault.CPUPeriod), throttlePeriod)
-		}
-	}
-	switch {
-	case s.recorded[history.FaultPaused]:
-		s.process.sendSignal(syscall.SIGSTOP)
-	case cpuShare < 1 && s.process != nil:
-		s.stopThrottle = s.process.startThrottle(cpuShare, throttlePeriod)
-	default:
-		s.process.sendSignal(syscall.SIGCONT)
-	}
-}
-
-// defaultThrottlePeriod is the default period of a control group's CPU quota.
-const defaultThrottlePeriod = 100 * time.Millisecond
-
-// startThrottle lets the process run only for share of each throttlePeriod, until it exits or stop is called.
-func (process *child) startThrottle(share float64, throttlePeriod time.Duration) (stop func()) {
-	stopping := make(chan struct{})
-	holdSignal := func(signal os.Signal, share float64) bool {
-		process.SendSignal(signal)
-		select {
-		case <-stopping:
-		case <-process.GetExitChannel():
-		case <-time.After(time.Duration(share * float64(throttlePeriod))):
-			return true
-		}
-		return false
-	}
-	var throttle sync.WaitGroup
-	throttle.Go(func() {
-		for isRunning := true; isRunning; {
-			isRunning = holdSignal(syscall.SIGCONT, share) && holdSignal(syscall.SIGSTOP, 1-share)
-		}
-	})
-	return func() {
-		close(stopping)
-		throttle.Wait()
-	}
+	err = s.reconcileGateway()
+	s.scheduleProcesses()
+	return err
 }
 
 func (process *child) sendSignal(signal os.Signal) {

@@ -80,6 +80,7 @@ var actionKeys = map[Action][]string{
 	ActionSignerPause:     {"target"},
 	ActionKill:            {"target"},
 	ActionPause:           {"target", "external"},
+	ActionStall:           {"target", "mean_interval", "min_stall", "max_stall", "tail_index"},
 	ActionRestart:         {"target"},
 	ActionEmptyDisk:       {"target", "both_vote_logs"},
 	ActionOldDisk:         {"target", "both_vote_logs", "backup_at"},
@@ -160,6 +161,7 @@ type Effect struct {
 	MegabitsPerSecond float64 `json:"megabits_per_second,omitempty"`
 	// Parameters has 0 for each value that stays.
 	Parameters protocol.Parameters `json:"parameters,omitzero"`
+	Stalls
 }
 
 // NeedsRouter reports whether the lab can apply the effect only on one machine.
@@ -236,12 +238,16 @@ func (fault *Fault) validateKeys() error {
 		"both_vote_logs": fault.HasBothVoteLogs, "backup_at": fault.BackupAt != 0, "side": fault.Side != 0,
 		"cpu_period": fault.CPUPeriod != 0, "factor": fault.Factor != 0, "ramp": fault.Ramp != 0,
 		"cpu_share": fault.CPUShare != 0, "megabits_per_second": fault.MegabitsPerSecond != 0, "parameters": fault.Parameters != protocol.Parameters{},
+		"mean_interval": fault.MeanInterval != 0, "min_stall": fault.MinStall != 0, "max_stall": fault.MaxStall != 0,
+		"tail_index": fault.TailIndex != 0,
 	} {
 		if isSet && !slices.Contains(allowed, key) {
 			return fmt.Errorf("action %s does not use %s, expected only %s", fault.Action, key, allowed)
 		}
 	}
 	switch {
+	case fault.Action == ActionStall:
+		return fault.validateParameters()
 	case fault.Action == ActionPartition && len(fault.Sides) < 2:
 		return fmt.Errorf("sides has %d entries, expected at least 2", len(fault.Sides))
 	case fault.Action.IsMemberChange() && fault.Duration != 0:
@@ -330,6 +336,10 @@ func (b *planBuilder) expandFault(fault Fault) ([]Occurrence, error) {
 	var occurrences []Occurrence
 	addOccurrence := func(occurrence Occurrence, begin time.Duration) {
 		occurrence.Begin, occurrence.End = begin, begin+min(duration, Never-begin)
+		// The requests of the last slots are answered after the timeline, so a repeated fault must not outlast it.
+		if fault.Until != 0 && duration != Never {
+			occurrence.End = min(occurrence.End, b.plan.Duration)
+		}
 		occurrences = append(occurrences, occurrence)
 	}
 	for begin := at; begin < until; begin += cmp.Or(time.Duration(fault.Every), until) {
@@ -360,7 +370,7 @@ func (r *resolver) resolveFault(fault Fault) (occurrence Occurrence, err error) 
 	case fault.Action == ActionPartition:
 		occurrence.Sides, err = r.resolveSides(fault.Sides)
 	case fault.Action == ActionSetParameters || fault.Action == ActionSlowNetwork:
-	case isRole(fault.Target.Group) && (fault.Action.IsMemberChange() || fault.Action == ActionUpgrade):
+	case isRole(fault.Target.Group) && (fault.Action.IsMemberChange() || fault.Action == ActionUpgrade || fault.Action == ActionStall):
 		err = fmt.Errorf("target=%s, expected definite members for %s", fault.Target.Group, fault.Action)
 	case isRole(fault.Target.Group) && fault.Target.RandomCount == 0:
 		occurrence.Role = fault.Target.Group

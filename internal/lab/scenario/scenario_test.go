@@ -116,6 +116,9 @@ func TestInvalidScenarioNamesTheCause(t *testing.T) {
 		`"faults": [{"action": "slow_network"}]`:                                  "factor=0",
 		`"faults": [{"action": "slow_network", "factor": 2, "ramp": "2m"}]`:       "ramp=2m",
 		`"network": {"six_sites": true, "round_trips": ["1ms"]}`:                  "expected one of them",
+		`"faults": [{"action": "stall", "target": "all"}]`:                        "mean_interval=0s",
+		`"faults": [{"action": "stall", "target": "all", "mean_interval": "1s"}]`: "min_stall=0s",
+		`"faults": [{"action": "pause", "target": "all", "max_stall": "1s"}]`:     "does not use max_stall",
 		`"expect": [{"to": "2m"}]`:                                                "expect[0]",
 	} {
 		_, err := buildPlan(keys, scenario.Overrides{})
@@ -182,4 +185,12 @@ func TestRampGrowsLinearlyToTheStatedEffect(t *testing.T) {
 	}
 	require.InDelta(t, 0.25, cpuShare, 1e-9)
 	require.Equal(t, 20*time.Millisecond, syncDelay)
+}
+
+func TestRepeatedFaultEndsWithTheTimeline(t *testing.T) {
+	plan, err := buildPlan(`"faults": [{"action": "pause", "target": [1], "at": "49s", "every": "10s", "until": "60s", "duration": "3s"}]`,
+		scenario.Overrides{})
+	require.NoError(t, err)
+	require.Equal(t, 52*time.Second, plan.Occurrences[0].End)
+	require.Equal(t, plan.Duration, plan.Occurrences[1].End)
 }
