@@ -26,10 +26,15 @@ func (g *Gateway) WaitForNextBatch(ctx context.Context) (uint64, error) {
 	return (*client.Gateway)(g).WaitForNextBatch(ctx)
 }
 
-// PostEntries returns the state of each entry once all are on the gateway's disk. It repeats the request, which the keys make
-// idempotent, while the gateway is unreachable or overloaded and ctx lasts. Keep each entry until the stream shows it.
+// PostEntries returns the position of each entry once all are final, which takes about a second. It repeats the request, which
+// the keys make idempotent, while the gateway is unreachable or refuses temporarily and ctx lasts.
 func (g *Gateway) PostEntries(ctx context.Context, request document.EntriesRequest) ([]document.EntryState, error) {
 	return (*client.Gateway)(g).PostEntries(ctx, request)
+}
+
+// QueueEntries is like PostEntries, but returns once the gateway has queued the entries. Those that are not final can still be lost.
+func (g *Gateway) QueueEntries(ctx context.Context, request document.EntriesRequest) ([]document.EntryState, error) {
+	return (*client.Gateway)(g).QueueEntries(ctx, request)
 }
 
 // ReadStream calls handleBatch for every batch from fromBatch on, in order, exactly once and without gaps. It reconnects

@@ -11,14 +11,21 @@ paths:
   /v1/entries:
     post:
       operationId: postEntries
-      summary: Queue entries atomically and durably
-      description: The same keys and data may be posted again. The body has at most 8 MiB.
+      summary: Queue entries atomically, and wait until they are final
+      description: >-
+        The body has at most 8 MiB. To pipeline, give each request the last key of the previous unanswered one as `after`.
+        After a 503 or a lost connection, repeat all unanswered requests in order, with the same keys, data and `first_attempt_batch`.
+      parameters:
+        - {name: Prefer, in: header, description: Answer 202 without waiting for finality., schema: {type: string, enum: [respond-async]}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/EntriesRequest"}}}
       responses:
         "200":
-          description: The entries are on the gateway's disk.
+          description: Every entry is final, at the given position.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EntriesResponse"}}}
+        "202":
+          description: "Only with `Prefer: respond-async`. The entries are queued. One that is not final can still be lost."
           content: {application/json: {schema: {$ref: "#/components/schemas/EntriesResponse"}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
@@ -35,7 +42,7 @@ paths:
   /v1/queue:
     get:
       operationId: listQueue
-      summary: This gateway's acknowledged entries that are not final, in order
+      summary: This gateway's queued entries that are not final, in order
       parameters:
         - {name: offset, in: query, description: The number of entries to skip., schema: {$ref: "#/components/schemas/Number"}}
       responses:
@@ -148,15 +155,17 @@ components:
       properties:
         entries: {type: array, minItems: 1, maxItems: 4096, items: {$ref: "#/components/schemas/PostedEntry"}}
         first_attempt_batch: {type: integer, format: int64, minimum: 0, description: "A batch before which none of the entries can be final, such as applied_batch + 1 of a ready gateway before they were first posted."}
+        after: {type: string, pattern: "^[ -~]{0,64}$", description: "The entries are queued only once this key is pending or final. After 5 s without it, the answer is 503."}
 
     EntryState:
       type: object
-      required: [key, status, batch, index]
+      required: [key, status, batch, index, sequence]
       properties:
         key: {$ref: "#/components/schemas/Key"}
         status: {type: string, enum: [pending, final, undecided, dropped]}
         batch: {type: integer, format: int64, nullable: true}
         index: {type: integer, format: int64, nullable: true}
+        sequence: {type: integer, format: int64, nullable: true, description: The number of the firm's earlier entries in the stream.}
 
     EntriesResponse:
       type: object

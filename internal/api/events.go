@@ -30,8 +30,8 @@ var heartbeatComment = []byte(":\n\n")
 // errDisconnected reports a failed or timed-out write to a subscriber.
 var errDisconnected = errors.New("subscriber is disconnected")
 
-// hasPreference reports whether a Prefer header of request lists token.
-func hasPreference(request *http.Request, token string) bool {
+// HasPreference reports whether a Prefer header of request lists token.
+func HasPreference(request *http.Request, token string) bool {
 	preferences := strings.Split(strings.Join(request.Header.Values("Prefer"), ","), ",")
 	return slices.ContainsFunc(preferences, func(preference string) bool { return strings.EqualFold(strings.TrimSpace(preference), token) })
 }
@@ -113,7 +113,7 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	}
 	defer lease.Release()
 
-	s := &subscriber{server: server, response: response, connection: getConnection(response), nextBatch: firstBatch, omitsSeals: hasPreference(request, document.PreferOmitSeals)}
+	s := &subscriber{server: server, response: response, connection: getConnection(response), nextBatch: firstBatch, omitsSeals: HasPreference(request, document.PreferOmitSeals)}
 	s.caller = fairshare.ParseCaller(request.RemoteAddr)
 	if firstBatch == 0 {
 		s.nextBatch, s.isAwaitingCatchUp = server.config.Feed.GetLatestBatch()+1, status.IsCatchingUp

@@ -21,7 +21,7 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 		return err
 	}
 	var body []byte
-	proofs := server.config.Accused.GetSnapshot(hasPreference(request, document.PreferProvisional))
+	proofs := server.config.Accused.GetSnapshot(HasPreference(request, document.PreferProvisional))
 	view, accused := server.applyFreshness(response, server.getView(), freshness), proofs.ListAccused()
 	// A disputed history sets IsForked too, but halts no node.
 	isHaltedByFork := view.IsForked && view.State == document.StateHalted
@@ -49,7 +49,7 @@ func (server *Server) handleEvidence(response http.ResponseWriter, request *http
 	if err != nil {
 		return err
 	}
-	proofs := server.config.Accused.GetSnapshot(hasPreference(request, document.PreferProvisional))
+	proofs := server.config.Accused.GetSnapshot(HasPreference(request, document.PreferProvisional))
 	view := server.applyFreshness(response, server.getView(), freshness)
 	proof, err := proofs.FindProof(protocol.MemberID(id))
 	if err == nil && proof == nil || id > math.MaxUint32 {

@@ -38,6 +38,9 @@ var problemTemplates = map[document.ProblemType]document.Problem{
 	document.ProblemKeyExpired:       {Status: http.StatusConflict, Title: "Key may no longer be remembered"},
 	document.ProblemSuperseded:       {Status: http.StatusServiceUnavailable, Title: "Gateway is superseded"},
 	document.ProblemMemberLeaving:    {Status: http.StatusGone, Title: "Member leaves the network"},
+
+	document.ProblemNotFinal:           {Status: http.StatusServiceUnavailable, Title: "Entries are not final yet"},
+	document.ProblemPredecessorUnknown: {Status: http.StatusServiceUnavailable, Title: "Predecessor is not queued"},
 }
 
 func newProblem(problemType document.ProblemType, format string, arguments ...any) *document.Problem {

@@ -96,7 +96,7 @@ func (client *Client) readResponse(ctx context.Context, call apiCall) ([]byte, e
 	return data, err
 }
 
-// sendCall returns the body of a response with status 200.
+// sendCall returns the body of a response with status 200, or with 202 if call prefers that.
 func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, call.method, call.url, bytes.NewReader(call.body))
 	if err != nil {
@@ -122,7 +122,7 @@ func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser
 	if call.token != "" {
 		client.isTokenCallRefused.Store(response.StatusCode == http.StatusServiceUnavailable)
 	}
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted && call.preference == document.PreferRespondAsync {
 		if call.responseHeader != nil {
 			*call.responseHeader = response.Header
 		}

@@ -7,14 +7,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// maxPostTimeout limits the doubling of the timeout of a POST. A gateway reads a request for at most this long.
+// maxPostTimeout limits the doubling of the time for the transfer of a POST. A gateway reads a request for at most this long.
 const maxPostTimeout = 30 * time.Second
 
 // Gateway calls the firm's own gateway, and is safe for concurrent use. Of its answers, only a proof is verified.
@@ -98,24 +97,57 @@ func (gateway *Gateway) WaitForNextBatch(ctx context.Context) (batch uint64, err
 	return batch, err
 }
 
-// PostEntries returns the state of each entry once all are on the gateway's disk. It repeats the request, which the keys make
-// idempotent, while the gateway is unreachable or overloaded and ctx lasts. Entries of concurrent calls have no defined order.
+// PostEntries returns the position of each entry once all are final. It repeats the request, which the keys make idempotent,
+// while the gateway is unreachable or refuses temporarily and ctx lasts. Entries of concurrent calls have no defined order.
 func (gateway *Gateway) PostEntries(ctx context.Context, request document.EntriesRequest) ([]document.EntryState, error) {
-	call := gateway.buildCall("/v1/entries")
-	call.method, call.body = http.MethodPost, document.Encode(&request)
-	var response *document.EntriesResponse
-	if err := retryGatewayCall(ctx, func() (err error) {
-		if response, err = exchangeReport[document.EntriesResponse](ctx, gateway, call); errors.Is(err, context.DeadlineExceeded) {
+	return gateway.retryPost(ctx, request, "")
+}
+
+// QueueEntries is like PostEntries, but returns once the gateway has queued the entries. Those that are not final can still be lost.
+func (gateway *Gateway) QueueEntries(ctx context.Context, request document.EntriesRequest) ([]document.EntryState, error) {
+	return gateway.retryPost(ctx, request, document.PreferRespondAsync)
+}
+
+func (gateway *Gateway) retryPost(ctx context.Context, request document.EntriesRequest, preference string) ([]document.EntryState, error) {
+	var states []document.EntryState
+	timeout := gateway.connection.getRequestTimeout()
+	err := retryGatewayCall(ctx, func() (err error) {
+		states, err = gateway.postOnce(ctx, request, preference, timeout)
+		if errors.Is(err, context.DeadlineExceeded) {
 			// On a slow link, the upload itself can exceed the timeout.
-			timeout := gateway.connection.getRequestTimeout()
-			call.timeout = max(timeout, backoff.DoubleDelay(max(call.timeout, timeout), 0, maxPostTimeout))
+			timeout = max(timeout, backoff.DoubleDelay(timeout, 0, maxPostTimeout))
 		}
 		return err
-	}); err != nil {
-		return nil, err
+	})
+	return states, err
+}
+
+// postOnce sends request with the Prefer header preference. It allows transferTimeout beyond the gateway's own waits.
+func (gateway *Gateway) postOnce(
+	ctx context.Context, request document.EntriesRequest, preference string, transferTimeout time.Duration,
+) ([]document.EntryState, error) {
+	call, expectsFinal := gateway.buildCall("/v1/entries"), preference != document.PreferRespondAsync
+	call.method, call.body, call.preference, call.timeout = http.MethodPost, document.Encode(&request), preference, transferTimeout
+	if expectsFinal {
+		call.timeout += document.FinalityTimeout
 	}
-	if !slices.EqualFunc(request.Entries, response.Entries, func(posted document.PostedEntry, state document.EntryState) bool { return posted.Key == state.Key }) {
-		return nil, fmt.Errorf("%w: entryCount=%d, expected the %d posted keys in their order", ErrInvalidAnswer, len(response.Entries), len(request.Entries))
+	if request.After != "" {
+		call.timeout += document.PredecessorTimeout
+	}
+	response, err := exchangeReport[document.EntriesResponse](ctx, gateway, call)
+	if err != nil {
+		return nil, err
+	} else if len(response.Entries) != len(request.Entries) {
+		return nil, fmt.Errorf("%w: entryCount=%d, expected %d", ErrInvalidAnswer, len(response.Entries), len(request.Entries))
+	}
+	for index, state := range response.Entries {
+		isFinal := state.Status == document.EntryFinal && state.Batch != nil && state.Index != nil && state.Sequence != nil
+		if expected := request.Entries[index].Key; state.Key != expected {
+			return nil, fmt.Errorf("%w: entries[%d] has key=%q, expected %q", ErrInvalidAnswer, index, state.Key, expected)
+		} else if expectsFinal && !isFinal {
+			return nil, fmt.Errorf("%w: key=%q has status=%q, expected final with batch, index and sequence; the gateway may be of an earlier release",
+				ErrInvalidAnswer, state.Key, state.Status)
+		}
 	}
 	return response.Entries, nil
 }

@@ -93,17 +93,27 @@ func TestReadStreamRefusesGaps(t *testing.T) {
 func TestPostEntriesRetriesOnlyTransientRefusals(t *testing.T) {
 	gateway := startScriptedGateway(t,
 		scriptedAnswer{"/v1/entries", 503, `{"type":"urn:laketon:problem:overloaded"}`},
-		scriptedAnswer{"/v1/entries", 200, `{"entries":[{"key":"a","status":"pending"}]}`},
+		scriptedAnswer{"/v1/entries", 503, `{"type":"urn:laketon:problem:not-final"}`},
+		scriptedAnswer{"/v1/entries", 200, `{"entries":[{"key":"a","status":"final","batch":3,"index":2,"sequence":1}]}`},
 		scriptedAnswer{"/v1/entries", 409, `{"type":"urn:laketon:problem:key-conflict"}`},
-		scriptedAnswer{"/v1/entries", 200, `{"entries":[]}`})
+		scriptedAnswer{"/v1/entries", 200, `{"entries":[]}`},
+		scriptedAnswer{"/v1/entries", 200, `{"entries":[{"key":"b","status":"final","batch":3,"index":2,"sequence":1}]}`},
+		scriptedAnswer{"/v1/entries", 200, `{"entries":[{"key":"a","status":"pending"}]}`},
+		scriptedAnswer{"/v1/entries", 202, `{"entries":[{"key":"a","status":"pending"}]}`})
 	request := document.EntriesRequest{Entries: []document.PostedEntry{{Key: "a"}}}
 	states, err := gateway.PostEntries(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, []document.EntryState{{Key: "a", Status: document.EntryPending}}, states)
+	expected := document.EntryState{Key: "a", Status: document.EntryFinal, Batch: new(uint64(3)), Index: new(uint32(2)), Sequence: new(uint64(1))}
+	require.Equal(t, []document.EntryState{expected}, states)
 	_, err = gateway.PostEntries(t.Context(), request)
 	require.Equal(t, &document.Problem{Type: document.ProblemKeyConflict, Status: 409}, err)
-	_, err = gateway.PostEntries(t.Context(), request)
-	require.ErrorIs(t, err, client.ErrInvalidAnswer)
+	for range 3 {
+		_, err = gateway.PostEntries(t.Context(), request)
+		require.ErrorIs(t, err, client.ErrInvalidAnswer)
+	}
+	states, err = gateway.QueueEntries(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []document.EntryState{{Key: "a", Status: document.EntryPending}}, states)
 }
 
 func TestGetProofRefusesOtherOrAlteredEntry(t *testing.T) {
@@ -133,12 +143,12 @@ func TestPostEntriesStopsAtProxyRefusal(t *testing.T) {
 func TestPostEntriesExtendsTimeoutForSlowUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
-			return answerAfter(request, 12*time.Second, &document.EntriesResponse{})
+			return answerAfter(request, 12*time.Second+document.FinalityTimeout, &document.EntriesResponse{})
 		}, "own.invalid")
 		nodes.AllowsCleartextToken, nodes.RequestTimeout = true, 5*time.Second
 		gateway, err := nodes.NewGateway("http://gateway.invalid", "secret")
 		require.NoError(t, err)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute+3*document.FinalityTimeout)
 		defer cancel()
 		_, err = gateway.PostEntries(ctx, document.EntriesRequest{})
 		require.NoError(t, err)

@@ -59,7 +59,7 @@ type firm struct {
 	// stopRun is nil while the gateway is down, and exited receives the result of gateway.Run.
 	stopRun context.CancelFunc
 	exited  chan error
-	// acknowledged holds the distinct entries that the gateway has acknowledged, in order.
+	// acknowledged holds the distinct entries that the gateway has answered with 202 or 200, in order.
 	acknowledged []document.PostedEntry
 	isIdle       bool
 	// firstAttemptBatch accompanies each request of postEntries.
@@ -170,6 +170,7 @@ func (f *firm) buildRequest(method, path string, body []byte) *http.Request {
 	request, err := http.NewRequest(method, "http://api."+f.getListenAddress()+path, bytes.NewReader(body))
 	require.NoError(f, err)
 	request.Header.Set("Authorization", "Bearer "+f.config.Token)
+	request.Header.Set("Prefer", document.PreferRespondAsync) // The tests of the queue need entries that are not final.
 	return request
 }
 
@@ -186,7 +187,7 @@ func (f *firm) callAPI(method, path string, body []byte, answer any) document.Pr
 	response := f.sendRequest(method, path, body)
 	defer func() { _ = response.Body.Close() }()
 	var problem document.Problem
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode >= http.StatusBadRequest {
 		answer = &problem
 	}
 	content, err := io.ReadAll(response.Body)

@@ -340,7 +340,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 		return err
 	}
 	storer.RegisterHandlers(services, fetcher, gateway.server.BuildProof)
-	gateway.server.FetchProof = fetcher.FetchProof
+	gateway.server.FetchProof, gateway.server.Entries = fetcher.FetchProof, services.Queue
 	services.RegisterGauges()
 	services.AwaitsPredecessor.Store(true)
 	services.IsSuperseded.Store(gateway.identity.record.Role != peer.RoleActive)

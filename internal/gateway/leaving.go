@@ -23,8 +23,9 @@ func (gateway *gateway) watchMembership(ctx context.Context) {
 		if gateway.Batches.WaitForBatch(ctx, lastRunBatch) != nil {
 			return
 		}
+		gateway.Queue.EndWaits(fmt.Errorf("%w: batch %d was the last that could deliver its entries", core.ErrMemberLeaving, lastRunBatch))
 		if droppedCount := len(gateway.Queue.GetSnapshot().Pending); droppedCount > 0 {
-			gateway.Logger.Error("acknowledged entries will never be final; GET /v1/queue lists them", "dropped_count", droppedCount)
+			gateway.Logger.Error("pending entries will never be final; GET /v1/queue lists them", "dropped_count", droppedCount)
 		}
 		return
 	}

@@ -9,7 +9,11 @@ import (
 )
 
 // memoryNetwork connects listeners by pipes, so that testing/synctest can advance its clock while a connection is idle.
-type memoryNetwork struct{ listeners sync.Map }
+type memoryNetwork struct {
+	listeners sync.Map
+	// unbufferedAddress is that of a listener whose writes return once the client has them. Unlike TCP, the others lose their buffer at Close.
+	unbufferedAddress string
+}
 
 type memoryListener struct {
 	accepted chan net.Conn
@@ -39,7 +43,10 @@ func (*memoryListener) Addr() net.Addr        { return &net.TCPAddr{} }
 func (network *memoryNetwork) dialAddress(_ context.Context, _, address string) (net.Conn, error) {
 	if listener, exists := network.listeners.Load(address); exists {
 		clientEnd, serverEnd := net.Pipe()
-		accepted := newBufferedConnection(serverEnd)
+		accepted := serverEnd
+		if address != network.unbufferedAddress {
+			accepted = newBufferedConnection(serverEnd)
+		}
 		select {
 		case listener.(*memoryListener).accepted <- accepted:
 			return newBufferedConnection(clientEnd), nil

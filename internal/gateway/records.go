@@ -182,7 +182,9 @@ func (gateway *gateway) refreshRecords(ctx context.Context) bool {
 // enterSupersededState returns once the queue can no longer grow, so that a record with peer.RoleDrained stays true.
 func (gateway *gateway) enterSupersededState(ctx context.Context, active *peer.Record) {
 	gateway.IsSuperseded.Store(true)
-	gateway.Queue.RefuseNewKeys(fmt.Errorf("%w: its peer_address=%s", core.ErrSuperseded, active.Address))
+	refusal := fmt.Errorf("%w: its peer_address=%s", core.ErrSuperseded, active.Address)
+	gateway.Queue.RefuseNewKeys(refusal)
+	gateway.Queue.EndWaits(refusal)
 	gateway.AwaitsPredecessor.Store(false)
 	_, _ = gateway.Queue.AddEntries(ctx, nil, nil) // This waits for the sync of the entries that were accepted before.
 	gateway.Logger.Error("a newer gateway of this member has started; this one refuses new entries and delivers its pending ones",

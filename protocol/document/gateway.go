@@ -7,7 +7,7 @@ import (
 )
 
 type (
-	// EntriesRequest has 1 to 4,096 Entries, and optionally the gateway's applied batch before their first attempt.
+	// EntriesRequest has 1 to 4,096 Entries, and optionally their FirstAttemptBatch and the key After which they are queued.
 	EntriesRequest = document.EntriesRequest
 	// PostedEntry is opaque Data with its idempotency Key.
 	PostedEntry = document.PostedEntry
@@ -35,6 +35,9 @@ const (
 	ProblemKeyExpired    = document.ProblemKeyExpired
 	ProblemSuperseded    = document.ProblemSuperseded
 	ProblemMemberLeaving = document.ProblemMemberLeaving
+
+	ProblemNotFinal           = document.ProblemNotFinal
+	ProblemPredecessorUnknown = document.ProblemPredecessorUnknown
 )
 
 // VerifyEntryProof is [Verify] for the proof of an entry.

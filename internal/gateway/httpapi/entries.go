@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"laketon.example/laketon/internal/api"
@@ -31,21 +32,70 @@ func (server *Server) postEntries(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	body := newMeteredBody(http.MaxBytesReader(response, request.Body, document.MaxEntriesRequestSize), server.bodyMemory)
-	defer body.releaseMemory()
-	posted, entries, err := parseEntries(body)
-	if err := cmp.Or(err, server.checkFirstAttempt(posted.FirstAttemptBatch)); err != nil {
+	releaseBody := sync.OnceFunc(body.releaseMemory)
+	defer releaseBody()
+	submission, err := parseEntries(body)
+	if err := cmp.Or(err, server.checkFirstAttempt(submission.FirstAttemptBatch)); err != nil {
 		return err
 	}
-	queuedStatus := server.getQueuedStatus()
-	positions, err := server.queueEntries(request.Context(), body, entries, posted.FirstAttemptBatch)
+	isAsync := api.HasPreference(request, document.PreferRespondAsync)
+	if !isAsync || submission.After != "" {
+		release, err := server.waits.admitRequest(len(submission.Entries))
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	posted, queuedStatus := listPostedKeys(submission.Entries), server.getQueuedStatus()
+	if err := server.queueEntries(request.Context(), body, submission); err != nil {
+		return err
+	} else if isAsync {
+		return server.writeQueuedStates(response, posted, queuedStatus)
+	}
+	releaseBody() // The queue's limit covers the data from now on, and waits covers posted.
+	states, err := server.waitForFinality(request.Context(), posted)
 	if err != nil {
 		return err
 	}
-	answer := &document.EntriesResponse{Entries: make([]document.EntryState, len(positions))}
-	for index := range positions {
-		answer.Entries[index] = buildEntryState(posted.Entries[index].Key, &positions[index], queuedStatus)
+	return writeJSON(response, &document.EntriesResponse{Entries: states})
+}
+
+// postedKey is what a request keeps of an entry while it waits.
+type postedKey struct {
+	key  string
+	data queue.Fingerprint
+}
+
+func listPostedKeys(entries []entry.Entry) []postedKey {
+	posted := make([]postedKey, len(entries))
+	for index, added := range entries {
+		posted[index] = postedKey{string(added.GetKey()), queue.ComputeFingerprint(added.GetData())}
 	}
-	return writeJSON(response, answer)
+	return posted
+}
+
+// checkData fails if state is final with other data, which another gateway of the member can deliver while the key is pending here.
+func (posted postedKey) checkData(state queue.KeyState) error {
+	if state.Batch > 0 && state.Data != posted.data {
+		return fmt.Errorf("%w: key=%q became final in batch=%d through another request; the other entries stay queued",
+			queue.ErrKeyConflict, posted.key, state.Batch)
+	}
+	return nil
+}
+
+// writeQueuedStates answers a request that does not wait for finality.
+func (server *Server) writeQueuedStates(response http.ResponseWriter, posted []postedKey, queuedStatus string) error {
+	answer := &document.EntriesResponse{Entries: make([]document.EntryState, len(posted))}
+	for index, expected := range posted {
+		state, _ := server.Entries.FindKey(expected.key)
+		if err := expected.checkData(state); err != nil {
+			return err
+		}
+		answer.Entries[index] = buildEntryState(expected.key, state, queuedStatus)
+	}
+	response.Header().Set("Preference-Applied", document.PreferRespondAsync)
+	writeResponse(response, http.StatusAccepted, "application/json", answer)
+	return nil
 }
 
 // checkAcceptsPosts leaves a failing disk to the queue, which answers retries and finds the end of the failure.
@@ -72,63 +122,75 @@ func (server *Server) checkFirstAttempt(batch *uint64) error {
 }
 
 // parseEntries decodes and validates body, and gives each entry a random salt. Its error is a problem.
-func parseEntries(body *meteredBody) (posted document.EntriesRequest, entries []entry.Entry, err error) {
+func parseEntries(body *meteredBody) (submission queue.Submission, err error) {
+	var posted document.EntriesRequest
 	err = body.decodeRequest(&posted)
 	switch problem, isProblem := errors.AsType[*document.Problem](err); {
 	case isProblem:
-		return posted, nil, problem
+		return submission, problem
 	case errors.As(err, new(*http.MaxBytesError)):
-		return posted, nil, errBodyTooLarge
+		return submission, errBodyTooLarge
 	case err != nil:
-		return posted, nil, api.NewProblem(document.ProblemInvalidParameter, `request body: %.400v; expected {"entries": [{"key": TEXT, "data": HEX}]}`, err)
+		return submission, api.NewProblem(document.ProblemInvalidParameter, `request body: %.400v; expected {"entries": [{"key": TEXT, "data": HEX}]}`, err)
 	case len(posted.Entries) == 0:
-		return posted, nil, api.NewProblem(document.ProblemInvalidParameter, "entries is empty or missing, expected 1 to %d elements", document.MaxEntryCount)
+		return submission, api.NewProblem(document.ProblemInvalidParameter, "entries is empty or missing, expected 1 to %d elements", document.MaxEntryCount)
 	}
+	if err := entry.Validate(posted.After, nil); err != nil && posted.After != "" {
+		return submission, api.NewProblem(document.ProblemInvalidParameter, "after: %v", err)
+	}
+	submission = queue.Submission{FirstAttemptBatch: posted.FirstAttemptBatch, After: posted.After}
 	salts := make([]byte, entry.SaltSize*len(posted.Entries))
 	_, _ = rand.Read(salts) // It never fails.
 	for index, element := range posted.Entries {
 		if err := entry.Validate(element.Key, element.Data); len(element.Data) > entry.MaxDataSize {
-			return posted, nil, api.NewProblem(document.ProblemRequestTooLarge, "entries[%d]: %v", index, err)
+			return submission, api.NewProblem(document.ProblemRequestTooLarge, "entries[%d]: %v", index, err)
 		} else if err != nil {
-			return posted, nil, api.NewProblem(document.ProblemInvalidParameter, "entries[%d]: %v", index, err)
+			return submission, api.NewProblem(document.ProblemInvalidParameter, "entries[%d]: %v", index, err)
 		} else if element.Data == nil {
-			return posted, nil, api.NewProblem(document.ProblemInvalidParameter, "entries[%d]: data is null or missing, expected hex", index)
+			return submission, api.NewProblem(document.ProblemInvalidParameter, "entries[%d]: data is null or missing, expected hex", index)
 		}
-		entries = append(entries, entry.New([entry.SaltSize]byte(salts[index*entry.SaltSize:]), element.Key, element.Data))
+		submission.Entries = append(submission.Entries, entry.New([entry.SaltSize]byte(salts[index*entry.SaltSize:]), element.Key, element.Data))
 	}
-	return posted, entries, nil
+	return submission, nil
 }
 
-// addEntries is [queue.Queue.AddEntries]. The queue keeps entries after ctx has ended, so they keep the memory of body.
-func (server *Server) addEntries(ctx context.Context, body *meteredBody, entries []entry.Entry, firstAttemptBatch *uint64) ([]queue.Position, error) {
-	var positions []queue.Position
+// submitEntries is [EntryQueue.SubmitEntries]. The queue keeps submission after ctx has ended, so that keeps the memory of body.
+func (server *Server) submitEntries(ctx context.Context, body *meteredBody, submission queue.Submission) error {
 	var err error
 	done := make(chan struct{})
 	body.retainMemory()
 	go func() {
-		defer body.releaseMemory()
 		defer close(done)
-		positions, err = server.Queue.AddEntries(server.Lifetime, entries, firstAttemptBatch)
+		defer body.releaseMemory()
+		err = server.Entries.SubmitEntries(server.Lifetime, submission)
 	}()
 	if !channels.WaitForSignal(ctx, done) {
-		return nil, fmt.Errorf("%w: %w", queue.ErrNotSynced, ctx.Err())
+		return fmt.Errorf("%w: %w", queue.ErrNotSynced, ctx.Err())
 	}
-	return positions, err
+	return err
 }
 
-func (server *Server) queueEntries(ctx context.Context, body *meteredBody, entries []entry.Entry, firstAttemptBatch *uint64) ([]queue.Position, error) {
+// queueEntries returns nil once the entries of submission are pending or final, behind its predecessor.
+func (server *Server) queueEntries(ctx context.Context, body *meteredBody, submission queue.Submission) error {
+	if submission.After != "" {
+		if err := server.waitForPredecessor(ctx, submission.After); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, queue.SyncTimeout)
 	defer cancel()
 	startTime := time.Now()
-	positions, err := server.addEntries(ctx, body, entries, firstAttemptBatch)
-	if errors.Is(err, queue.ErrNotSynced) && !errors.Is(err, context.Canceled) {
+	err := server.submitEntries(ctx, body, submission)
+	if errors.Is(err, queue.ErrNotSynced) && server.Lifetime.Err() != nil {
+		return core.ErrStopping
+	} else if errors.Is(err, queue.ErrNotSynced) && !errors.Is(err, context.Canceled) {
 		server.ReportFailure(core.OperationDisk, err)
-		return nil, api.NewProblem(document.ProblemOverloaded, "%v; repeat the request", err)
+		return api.NewProblem(document.ProblemOverloaded, "%v; repeat the request", err)
 	} else if err == nil {
-		server.Metrics.PostedEntries.Add(float64(len(entries)))
+		server.Metrics.PostedEntries.Add(float64(len(submission.Entries)))
 		server.Metrics.PostDuration.Observe(time.Since(startTime).Seconds())
 	}
-	return positions, err
+	return err
 }
 
 // getQueuedStatus returns the status of each entry that is in the queue after this call.
@@ -141,11 +203,11 @@ func (server *Server) getQueuedStatus() string {
 	return document.EntryPending
 }
 
-func buildEntryState(key string, position *queue.Position, queuedStatus string) document.EntryState {
-	if position.Batch == 0 {
+func buildEntryState(key string, state queue.KeyState, queuedStatus string) document.EntryState {
+	if state.Batch == 0 {
 		return document.EntryState{Key: key, Status: queuedStatus}
 	}
-	return document.EntryState{Key: key, Status: document.EntryFinal, Batch: &position.Batch, Index: &position.Index}
+	return document.EntryState{Key: key, Status: document.EntryFinal, Batch: new(state.Batch), Index: new(state.Index), Sequence: new(state.Sequence)}
 }
 
 func (server *Server) getEntry(response http.ResponseWriter, request *http.Request) error {
@@ -158,16 +220,16 @@ func (server *Server) getEntry(response http.ResponseWriter, request *http.Reque
 		return api.NewProblem(document.ProblemInvalidParameter, "%v", err)
 	}
 	queueErr, queuedStatus := server.checkQueueDecided(), server.getQueuedStatus()
-	position, isKnown := server.Queue.FindKey(key)
+	state, isKnown := server.Entries.FindKey(key)
 	if queueErr != nil && (!isKnown || queuedStatus == document.EntryPending) {
 		return queueErr
 	} else if !isKnown {
 		return api.NewProblem(document.ProblemEntryNotFound, "key=%q is neither pending nor final since key_floor_batch=%d", key, server.Queue.GetSnapshot().KeyFloorBatch)
 	}
-	return writeJSON(response, buildEntryState(key, &position, queuedStatus))
+	return writeJSON(response, buildEntryState(key, state, queuedStatus))
 }
 
-// listQueue returns one page of the acknowledged entries that are not final, in their order.
+// listQueue returns one page of the pending entries, in their order.
 func (server *Server) listQueue(response http.ResponseWriter, request *http.Request) error {
 	var offset uint64
 	query, err := api.ParseQuery(request, "offset")

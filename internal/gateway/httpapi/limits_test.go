@@ -123,7 +123,7 @@ func TestDecodingStopsAtEntryLimitAndAtMemoryLimit(t *testing.T) {
 	for memorySize, expected := range map[int64]error{maxRequestMemory: errTooManyEntries, 1 << 20: errMemoryExhausted} {
 		body, memory := strings.NewReader(`{"entries":[`+strings.Repeat("{},", 1<<20)+`{}]}`), semaphore.NewWeighted(memorySize)
 		metered := newMeteredBody(body, memory)
-		_, _, err := parseEntries(metered)
+		_, err := parseEntries(metered)
 		require.Equal(t, expected, err)
 		require.Greater(t, body.Len(), 2<<20)
 		metered.releaseMemory()

@@ -45,14 +45,16 @@ const (
 )
 
 var problemTypes = map[error]document.ProblemType{
-	queue.ErrKeyConflict:  document.ProblemKeyConflict,
-	queue.ErrKeyExpired:   document.ProblemKeyExpired,
-	queue.ErrFull:         document.ProblemOverloaded,
-	core.ErrSuperseded:    document.ProblemSuperseded,
-	core.ErrMemberLeaving: document.ProblemMemberLeaving,
-	core.ErrStopping:      document.ProblemCatchingUp,
-	store.ErrDamaged:      document.ProblemCatchingUp,
-	store.ErrPruned:       document.ProblemBatchPruned,
+	queue.ErrKeyConflict:        document.ProblemKeyConflict,
+	queue.ErrKeyExpired:         document.ProblemKeyExpired,
+	queue.ErrFull:               document.ProblemOverloaded,
+	queue.ErrUnknownPredecessor: document.ProblemPredecessorUnknown,
+	queue.ErrNotPending:         document.ProblemNotFinal,
+	core.ErrSuperseded:          document.ProblemSuperseded,
+	core.ErrMemberLeaving:       document.ProblemMemberLeaving,
+	core.ErrStopping:            document.ProblemCatchingUp,
+	store.ErrDamaged:            document.ProblemCatchingUp,
+	store.ErrPruned:             document.ProblemBatchPruned,
 }
 
 var stateProblems = map[string]document.ProblemType{
@@ -66,6 +68,8 @@ type handler func(http.ResponseWriter, *http.Request) error
 // Server is safe for concurrent use.
 type Server struct {
 	*core.Services
+	// Entries is set before SetStartError receives nil.
+	Entries EntryQueue
 	// FetchProof gets a verified proof from a peer. It is set before SetStartError receives nil.
 	FetchProof func(ctx context.Context, link entry.Link, index uint32) (*entry.Proof, error)
 
@@ -73,6 +77,10 @@ type Server struct {
 	bodyMemory, streams, proofReads, proofLoads *semaphore.Weighted
 	streamMemory                                streamMemory
 	scrapes                                     *fairshare.Semaphore
+	// waits admits half of connectionLimit, and posts counts the running POST requests.
+	waits           *waitLimiter
+	posts           *semaphore.Weighted
+	connectionLimit int
 	// startError is why the gateway has not started. Until it is nil, only the Metrics, Logger and Lifetime of Services are set.
 	startError atomic.Pointer[error]
 }
@@ -82,7 +90,9 @@ func NewServer(services *core.Services, token string) *Server {
 	server := &Server{
 		Services: services, token: token, proofLoads: semaphore.NewWeighted(maxProofLoadCount), scrapes: fairshare.NewSemaphore(maxScrapeCount),
 		bodyMemory: semaphore.NewWeighted(maxRequestMemory), streams: semaphore.NewWeighted(maxReadCount), proofReads: semaphore.NewWeighted(maxReadCount),
+		posts: semaphore.NewWeighted(maxConnectionCount), connectionLimit: min(maxConnectionCount, descriptors.ReadLimit()/4),
 	}
+	server.waits = newWaitLimiter(server.connectionLimit / 2)
 	server.SetStartError(errors.New("loading the data directory"))
 	return server
 }
@@ -129,7 +139,8 @@ func (server *Server) checkQueueDecided() error {
 	return api.NewProblem(document.ProblemCatchingUp, "gateway has applied_batch=%d, expected a batch from after its start", server.Batches.GetAppliedBatch())
 }
 
-// ServeRequests serves listener until ctx ends. It then closes listener and its connections, and waits for the handlers.
+// ServeRequests serves listener until ctx ends, which is no earlier than Lifetime. It then lets the waiting POST requests
+// answer, closes listener and its connections, and waits for the handlers.
 func (server *Server) ServeRequests(ctx context.Context, listener net.Listener) error {
 	routes := http.NewServeMux()
 	for pattern, handlers := range map[string]map[string]handler{
@@ -155,9 +166,16 @@ func (server *Server) ServeRequests(ctx context.Context, listener net.Listener) 
 			}
 		})
 	}
-	return httpserve.ServeUntilCanceled(ctx, listener, &http.Server{
-		Handler: routes, ReadTimeout: ioTimeout, WriteTimeout: ioTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
-		ConnState: newConnectionLimiter(min(maxConnectionCount, descriptors.ReadLimit()/4)).updateState, ErrorLog: api.NewConnectionLog(server.Logger),
+	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	defer context.AfterFunc(ctx, func() {
+		server.waitForPosts()
+		stopServing()
+	})()
+	return httpserve.ServeUntilCanceled(serveCtx, listener, &http.Server{
+		Handler: server.trackPosts(routes), ReadTimeout: ioTimeout, WriteTimeout: ioTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: maxHeaderSize,
+		ConnState:      newConnectionLimiter(server.connectionLimit).updateState, ErrorLog: api.NewConnectionLog(server.Logger),
 	})
 }
 

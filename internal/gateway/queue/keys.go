@@ -9,17 +9,18 @@ import (
 	"laketon.example/laketon/internal/storage/segmentlog"
 )
 
-// fingerprint is a truncated SHA-256. Only the firm itself chooses the inputs, so only it could arrange a collision.
-type fingerprint [16]byte
+// Fingerprint is a truncated SHA-256. Only the firm itself chooses the inputs, so only it could arrange a collision.
+type Fingerprint [16]byte
 
-func computeFingerprint(input []byte) fingerprint {
+// ComputeFingerprint returns the fingerprint of a key or of an entry's data.
+func ComputeFingerprint(input []byte) Fingerprint {
 	hash := sha256.Sum256(input)
-	return fingerprint(hash[:])
+	return Fingerprint(hash[:])
 }
 
 // deliveredKey is what remains of a final entry. It has no pointer, so the garbage collector does not scan millions of them.
 type deliveredKey struct {
-	key, data fingerprint
+	key, data Fingerprint
 	position  Position
 }
 
@@ -38,7 +39,7 @@ type keyRecord struct {
 func (record *keyRecord) addEntry(delivered entry.Entry, index int) {
 	record.lastTag = delivered.GetTag()
 	position := Position{Batch: record.batch, Index: uint32(index)}
-	record.keys = append(record.keys, deliveredKey{computeFingerprint(delivered.GetKey()), computeFingerprint(delivered.GetData()), position})
+	record.keys = append(record.keys, deliveredKey{ComputeFingerprint(delivered.GetKey()), ComputeFingerprint(delivered.GetData()), position})
 }
 
 func (record *keyRecord) encodeRecord() segmentlog.Record {
@@ -76,7 +77,7 @@ type keyIndex struct {
 	maxCount int
 	// keys is in the order of delivery, and ends before the sequence cursor.
 	keys            []deliveredKey
-	sequences       map[fingerprint]uint64
+	sequences       map[Fingerprint]uint64
 	cursor, lastTag uint64
 	// floorBatch is the batch from which keys is complete.
 	floorBatch uint64
@@ -94,7 +95,7 @@ type keyRun struct {
 func (index *keyIndex) addRecord(record *keyRecord) {
 	if record.firstSequence != index.cursor {
 		index.detached = append(index.detached, keyRun{index.keys, index.cursor, index.floorBatch})
-		index.keys, index.sequences, index.cursor = nil, map[fingerprint]uint64{}, record.firstSequence
+		index.keys, index.sequences, index.cursor = nil, map[Fingerprint]uint64{}, record.firstSequence
 		index.floorBatch = max(index.floorBatch, record.batch)
 	}
 	index.floorBatch, index.lastTag = max(index.floorBatch, record.floorBatch), record.lastTag
@@ -118,10 +119,11 @@ func (index *keyIndex) evictOldestKey() {
 	index.keys, index.floorBatch = index.keys[1:], max(index.floorBatch, oldest.position.Batch+1)
 }
 
-func (index *keyIndex) findKey(key []byte) *deliveredKey {
-	sequence, isDelivered := index.sequences[computeFingerprint(key)]
+// findKey returns nil unless key is remembered.
+func (index *keyIndex) findKey(key []byte) (delivered *deliveredKey, sequence uint64) {
+	sequence, isDelivered := index.sequences[ComputeFingerprint(key)]
 	if !isDelivered {
-		return nil
+		return nil, 0
 	}
-	return &index.keys[uint64(len(index.keys))-(index.cursor-sequence)]
+	return &index.keys[uint64(len(index.keys))-(index.cursor-sequence)], sequence
 }

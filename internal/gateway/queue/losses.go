@@ -179,7 +179,7 @@ func (queue *Queue) RestoreKeys(readDeliveries func(batch, endSequence uint64) (
 	}
 	slices.Reverse(runs)
 	restored.keys = slices.Concat(runs...)
-	rebuilt := keyIndex{maxCount: index.maxCount, sequences: map[fingerprint]uint64{}, cursor: restored.firstSequence}
+	rebuilt := keyIndex{maxCount: index.maxCount, sequences: map[Fingerprint]uint64{}, cursor: restored.firstSequence}
 	rebuilt.addRecord(restored)
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()

@@ -1,4 +1,4 @@
-// Package queue holds a firm's acknowledged entries until the stream delivers them, and deduplicates their keys.
+// Package queue holds a firm's pending entries until the stream delivers them, and deduplicates their keys.
 //
 // An entry has no stored sequence. Its sequence is the member's cursor plus its index in the queue, and it leaves
 // when its key is delivered. A queue from an old disk therefore converges by replaying the stream.
@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -32,6 +33,8 @@ const (
 type Options struct {
 	Directory string
 	Member    protocol.MemberID
+	// InMemory stores only the final keys. The queue then neither reads nor writes pending/, and starts empty.
+	InMemory bool
 	// MaxPendingSize limits the encoded size of the pending entries, in bytes.
 	MaxPendingSize  int
 	MaxPendingCount int
@@ -110,6 +113,10 @@ type Queue struct {
 	appliedBatch           uint64
 	// refusal, unless it is nil, is the answer to a new key.
 	refusal error
+	// waitEndReason is that of EndWaits, or nil.
+	waitEndReason error
+	// changeCount rises under mutex with each change of pending or delivered. removalCount omits additions, which end no wait for finality.
+	changeCount, removalCount channels.Watermark
 }
 
 // Open loads or creates the queue in options.Directory. It changes no record, so the start after a passing read error finds all of them.
@@ -118,13 +125,15 @@ func Open(options Options) (queue *Queue, err error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	queue = &Queue{
 		options: options, additions: make(chan *addition, maxAdditionCount), pendingByKey: map[string]pendingEntry{},
-		delivered: keyIndex{maxCount: cmp.Or(options.MaxKeyCount, defaultMaxKeyCount), sequences: map[fingerprint]uint64{}, floorBatch: 1},
+		delivered: keyIndex{maxCount: cmp.Or(options.MaxKeyCount, defaultMaxKeyCount), sequences: map[Fingerprint]uint64{}, floorBatch: 1},
 	}
 	var last keyRecord
 	if queue.keyLog, err = queue.openLog("keys", func(stored segmentlog.Record) error { return queue.replayKeys(stored, &last) }); err != nil {
 		return nil, err
 	}
-	if err := queue.loadPending(&last); err != nil {
+	if options.InMemory {
+		return queue, nil
+	} else if err := queue.loadPending(&last); err != nil {
 		return nil, errors.Join(err, queue.keyLog.Close())
 	}
 	return queue, nil
@@ -153,7 +162,7 @@ func (queue *Queue) replayKeys(stored segmentlog.Record, record *keyRecord) erro
 
 // addPending ignores a final key, which another gateway of the member can deliver while added is being synced, and the copy of an interrupted rewritePending.
 func (queue *Queue) addPending(added entry.Entry, serial uint64) {
-	if queue.delivered.findKey(added.GetKey()) != nil || queue.pendingByKey[string(added.GetKey())].Entry != nil {
+	if _, isKnown := queue.findKey(string(added.GetKey())); isKnown {
 		return
 	}
 	queue.pending, queue.pendingByKey[string(added.GetKey())] = append(queue.pending, added), pendingEntry{added, serial}
@@ -162,6 +171,7 @@ func (queue *Queue) addPending(added entry.Entry, serial uint64) {
 
 // removePending removes the entries with the keys of delivered. Unless the disk is old, they are a prefix of the queue.
 func (queue *Queue) removePending(delivered []entry.Entry) {
+	queue.signalRemoval()
 	for _, removed := range delivered {
 		queue.pendingSize -= len(queue.pendingByKey[string(removed.GetKey())].Entry)
 		delete(queue.pendingByKey, string(removed.GetKey()))
@@ -191,16 +201,6 @@ func (queue *Queue) GetSnapshot() Snapshot {
 // getKeyFloorBatch requires that the caller holds mutex.
 func (queue *Queue) getKeyFloorBatch() uint64 {
 	return max(queue.delivered.floorBatch, queue.options.MinKeyFloorBatch)
-}
-
-// FindKey returns the position of the entry with key, or false if that is neither pending nor among the remembered keys.
-func (queue *Queue) FindKey(key string) (Position, bool) {
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if delivered := queue.delivered.findKey([]byte(key)); delivered != nil {
-		return delivered.position, true
-	}
-	return Position{}, queue.pendingByKey[key].Entry != nil
 }
 
 // ApplyBatch syncs the keys of the member's entries among deliveries, which are all of batch, and removes those from the queue.
@@ -283,4 +283,9 @@ func (queue *Queue) writeKeyRecord(record *keyRecord) error {
 }
 
 // Close closes the files, after RunWriter has returned.
-func (queue *Queue) Close() error { return errors.Join(queue.pendingLog.Close(), queue.keyLog.Close()) }
+func (queue *Queue) Close() error {
+	if queue.options.InMemory {
+		return queue.keyLog.Close()
+	}
+	return errors.Join(queue.pendingLog.Close(), queue.keyLog.Close())
+}

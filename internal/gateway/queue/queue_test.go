@@ -79,8 +79,9 @@ func TestQueueMatchesModelAcrossRestartsAndEvictions(t *testing.T) {
 				expectedFloor, expected = expected.Batch+1, queue.Position{}
 			}
 			actual, isKnown := opened.FindKey(fmt.Sprint(sequence))
-			require.Equal(t, expected, actual)
+			require.Equal(t, expected, actual.Position)
 			require.Equal(t, expected.Batch > 0, isKnown)
+			require.True(t, !isKnown || actual.Sequence == uint64(sequence))
 		}
 		require.Equal(t, expectedFloor, snapshot.KeyFloorBatch)
 	}

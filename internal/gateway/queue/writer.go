@@ -15,7 +15,7 @@ import (
 	"laketon.example/laketon/internal/storage/segmentlog"
 )
 
-// maxAdditionCount bounds the calls of AddEntries that wait for the next sync. Further calls get ErrFull.
+// maxAdditionCount bounds the calls of SubmitEntries that wait for the next sync. Further calls get ErrFull.
 const maxAdditionCount = 4096
 
 const (
@@ -24,23 +24,32 @@ const (
 	SyncTimeout = 10 * time.Second
 )
 
-// The refusals of [Queue.AddEntries].
+// The refusals of [Queue.SubmitEntries].
 var (
 	ErrKeyConflict = errors.New("key is in use with other data")
 	ErrKeyExpired  = errors.New("keys of the first attempt are no longer remembered")
 	ErrFull        = errors.New("queue is full")
+	// ErrUnknownPredecessor reports a Submission.After that is neither pending nor final.
+	ErrUnknownPredecessor = errors.New("the predecessor is neither pending nor final")
 	// ErrNotSynced reports a disk that is full, failing or stalled. The entries may still become final.
 	ErrNotSynced = errors.New("entries are not synced")
 )
 
-// addition is one call of AddEntries. The writer sets positions and err, and then closes done.
+// Submission is the content of one request.
+type Submission struct {
+	Entries []entry.Entry
+	// FirstAttemptBatch must be at least the key floor if a key is new. It may be nil only while the queue remembers every final key.
+	FirstAttemptBatch *uint64
+	// After, unless it is empty, is a key that must be pending or final, so that it precedes the new Entries in the stream.
+	After string
+}
+
+// addition is one call of SubmitEntries. The writer sets err, and then closes done.
 type addition struct {
-	// entries is nil once the writer has taken it or the caller has returned, so that retries on a stalled disk do not accumulate.
-	entries           atomic.Pointer[[]entry.Entry]
-	firstAttemptBatch *uint64
-	positions         []Position
-	err               error
-	done              chan struct{}
+	// submission is nil once the writer has taken it or the caller has returned, so that retries on a stalled disk do not accumulate.
+	submission atomic.Pointer[Submission]
+	err        error
+	done       chan struct{}
 }
 
 // commitGroup holds the new entries of the additions that share one sync.
@@ -50,29 +59,41 @@ type commitGroup struct {
 	size    int
 }
 
-// AddEntries queues those of entries whose keys are new, and returns the position of each after the sync. It queues all or none.
-// A new key requires firstAttemptBatch to be at least the key floor. It may be nil only while the queue remembers every final key.
-func (queue *Queue) AddEntries(ctx context.Context, entries []entry.Entry, firstAttemptBatch *uint64) ([]Position, error) {
-	added := &addition{firstAttemptBatch: firstAttemptBatch, positions: make([]Position, len(entries)), done: make(chan struct{})}
-	added.entries.Store(&entries)
+// SubmitEntries queues the entries whose keys are new, all or none, and returns after their sync.
+func (queue *Queue) SubmitEntries(ctx context.Context, submission Submission) error {
+	added := &addition{done: make(chan struct{})}
+	added.submission.Store(&submission)
 	if !channels.TrySend(queue.additions, added) {
-		return nil, fmt.Errorf("%w: %d requests are waiting for the disk", ErrFull, maxAdditionCount)
+		return fmt.Errorf("%w: %d requests are waiting for the disk", ErrFull, maxAdditionCount)
 	}
 	if !channels.WaitForSignal(ctx, added.done) {
-		added.entries.Store(nil)
-		return nil, fmt.Errorf("%w: %w", ErrNotSynced, ctx.Err())
+		added.submission.Store(nil)
+		return fmt.Errorf("%w: %w", ErrNotSynced, ctx.Err())
 	}
-	return added.positions, added.err
+	return added.err
 }
 
-// RefuseNewKeys makes AddEntries fail with reason unless every key is pending or final, so that a retry still learns its outcome.
+// AddEntries is SubmitEntries without a predecessor, and also returns the position of each of entries.
+func (queue *Queue) AddEntries(ctx context.Context, entries []entry.Entry, firstAttemptBatch *uint64) ([]Position, error) {
+	if err := queue.SubmitEntries(ctx, Submission{Entries: entries, FirstAttemptBatch: firstAttemptBatch}); err != nil {
+		return nil, err
+	}
+	positions := make([]Position, len(entries))
+	for index, added := range entries {
+		state, _ := queue.FindKey(string(added.GetKey()))
+		positions[index] = state.Position
+	}
+	return positions, nil
+}
+
+// RefuseNewKeys makes SubmitEntries fail with reason unless every key is pending or final, so that a retry still learns its outcome.
 func (queue *Queue) RefuseNewKeys(reason error) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	queue.refusal = reason
 }
 
-// RunWriter serves AddEntries until ctx ends. Calls that arrive during one sync share the next.
+// RunWriter serves SubmitEntries until ctx ends. Calls that arrive during one sync share the next.
 // Without calls or after a failure, it checks the pending log and updates its bounds once in each checkInterval.
 func (queue *Queue) RunWriter(ctx context.Context) {
 	for checks := time.NewTimer(0); ; {
@@ -98,7 +119,7 @@ func (queue *Queue) RunWriter(ctx context.Context) {
 func (queue *Queue) checkPending() {
 	queue.writeMutex.Lock()
 	defer queue.writeMutex.Unlock()
-	if queue.HasMissingEntries() {
+	if queue.options.InMemory || queue.HasMissingEntries() {
 		return
 	}
 	queue.reportFailure(queue.trackWrite(func() error {
@@ -159,21 +180,23 @@ func (queue *Queue) commitAdditions(additions []*addition) {
 func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	stagedCount, entries := len(group.entries), added.entries.Swap(nil)
-	if entries == nil {
+	stagedCount, submission := len(group.entries), added.submission.Swap(nil)
+	if submission == nil {
 		return ErrNotSynced
+	} else if _, isKnown := queue.findKey(submission.After); !isKnown && submission.After != "" {
+		return fmt.Errorf("%w: after=%q", ErrUnknownPredecessor, submission.After)
 	}
-	for index, posted := range *entries {
+	for _, posted := range submission.Entries {
 		key, hasSameData := posted.GetKey(), true
 		if staged, isStaged := group.byKey[string(key)]; isStaged {
 			hasSameData = bytes.Equal(staged.GetData(), posted.GetData())
 		} else if pending, isPending := queue.pendingByKey[string(key)]; isPending {
 			hasSameData = bytes.Equal(pending.GetData(), posted.GetData())
-		} else if delivered := queue.delivered.findKey(key); delivered != nil {
-			hasSameData, added.positions[index] = delivered.data == computeFingerprint(posted.GetData()), delivered.position
+		} else if delivered, _ := queue.delivered.findKey(key); delivered != nil {
+			hasSameData = delivered.data == ComputeFingerprint(posted.GetData())
 		} else if queue.refusal != nil {
 			return fmt.Errorf("%w; key=%q is new", queue.refusal, key)
-		} else if batch := added.firstAttemptBatch; batch != nil && max(1, *batch) < queue.getKeyFloorBatch() {
+		} else if batch := submission.FirstAttemptBatch; batch != nil && max(1, *batch) < queue.getKeyFloorBatch() {
 			return fmt.Errorf("%w: key=%q first_attempt_batch=%d, expected at least key_floor_batch=%d", ErrKeyExpired, key, *batch, queue.getKeyFloorBatch())
 		} else if batch == nil && (queue.options.HasFormerMemberID || !queue.delivered.isComplete()) {
 			return fmt.Errorf("%w: key=%q has no first_attempt_batch, which is required because the gateway does not remember the keys before key_floor_batch=%d", ErrKeyExpired, key, queue.getKeyFloorBatch())
@@ -196,6 +219,10 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 
 // writeEntries returns nil once the entries of group and all earlier pending ones are synced, and within the synced bounds.
 func (queue *Queue) writeEntries(group *commitGroup) error {
+	if queue.options.InMemory {
+		queue.numberEntries(group.entries, queue.addPending)
+		return nil
+	}
 	err := ErrMissingEntries
 	if !queue.HasMissingEntries() {
 		err = queue.trackWrite(func() error {
@@ -223,11 +250,17 @@ func (queue *Queue) appendEntries(entries []entry.Entry, handleEntry func(entry.
 	if err := queue.pendingLog.AppendRecords(segmentlog.Record{Number: queue.nextSerial, Payload: slices.Concat(entries...)}); err != nil {
 		return err
 	}
+	queue.numberEntries(entries, handleEntry)
+	return nil
+}
+
+// numberEntries passes each of entries with the next serial number to handleEntry, under mutex.
+func (queue *Queue) numberEntries(entries []entry.Entry, handleEntry func(entry.Entry, uint64)) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for _, added := range entries {
 		handleEntry(added, queue.nextSerial)
 		queue.nextSerial++
 	}
-	return nil
+	queue.signalChange()
 }

@@ -99,7 +99,7 @@ func (a *Application) postEntries(ctx context.Context, number int, firstAttemptB
 		}
 		if len(request.Entries) == 0 {
 			continue
-		} else if _, err := a.gateway.PostEntries(ctx, request); err != nil {
+		} else if _, err := a.gateway.QueueEntries(ctx, request); err != nil {
 			return err
 		}
 		a.writeRecord(history.Entries{AcknowledgedCount: number})

@@ -74,7 +74,7 @@ func (f *firm) postEntries(ctx context.Context) error {
 		for end := min(max(index+1, f.countDueEntries(offset)), f.entryCount, index+maxCount); index < end; index++ {
 			request.Entries = append(request.Entries, f.buildEntry(index))
 		}
-		if _, err := f.gateway.PostEntries(ctx, request); err != nil {
+		if _, err := f.gateway.QueueEntries(ctx, request); err != nil {
 			return fmt.Errorf("post to %s: %w", f.member.Name, err)
 		}
 		earliest = offset + postInterval

@@ -1,12 +1,27 @@
 package document
 
-import "laketon.example/laketon/internal/protocol"
+import (
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+)
 
 // The limits of one [EntriesRequest]. The size is that of its JSON, in bytes.
 const (
 	MaxEntryCount         = 4096
 	MaxEntriesRequestSize = 8 << 20
 )
+
+// The longest waits of a gateway's POST /v1/entries.
+const (
+	// PredecessorTimeout bounds the wait for the key EntriesRequest.After.
+	PredecessorTimeout = 5 * time.Second
+	// FinalityTimeout bounds the wait of queued entries. It is below the usual timeouts of proxies.
+	FinalityTimeout = 20 * time.Second
+)
+
+// PreferRespondAsync is a value of the Prefer header (RFC 7240) with which POST /v1/entries answers 202 before its entries are final.
+const PreferRespondAsync = "respond-async"
 
 // The causes of a refusal that only a gateway gives.
 const (
@@ -15,6 +30,9 @@ const (
 	ProblemKeyExpired    ProblemType = "urn:laketon:problem:key-expired"
 	ProblemSuperseded    ProblemType = "urn:laketon:problem:superseded"
 	ProblemMemberLeaving ProblemType = "urn:laketon:problem:member-leaving"
+	// ProblemNotFinal and ProblemPredecessorUnknown end a wait. The client repeats its unanswered requests, in order.
+	ProblemNotFinal           ProblemType = "urn:laketon:problem:not-final"
+	ProblemPredecessorUnknown ProblemType = "urn:laketon:problem:predecessor-unknown"
 )
 
 // EntriesRequest is the body of a gateway's POST /v1/entries.
@@ -22,6 +40,8 @@ type EntriesRequest struct {
 	Entries []PostedEntry `json:"entries"`
 	// FirstAttemptBatch is a batch before which none of Entries can be final: one from before they were first posted.
 	FirstAttemptBatch *uint64 `json:"first_attempt_batch,omitempty"`
+	// After, unless it is empty, is the last key of an unanswered request whose entries must precede Entries.
+	After string `json:"after,omitempty"`
 }
 
 // PostedEntry is opaque data with its idempotency key.
@@ -45,18 +65,20 @@ const (
 	EntryUndecided = "undecided"
 )
 
-// EntryState is a gateway's unsigned report on an entry of its own firm. Batch and Index are nil unless that is final.
+// EntryState is a gateway's unsigned report on an entry of its own firm. Batch, Index and Sequence are nil unless that is final.
 type EntryState struct {
 	Key    string  `json:"key"`
 	Status string  `json:"status"`
 	Batch  *uint64 `json:"batch"`
 	Index  *uint32 `json:"index"`
+	// Sequence counts the firm's earlier entries in the stream.
+	Sequence *uint64 `json:"sequence"`
 }
 
 // MaxQueuePageCount limits the Entries of a [QueuePage].
 const MaxQueuePageCount = 250
 
-// QueuePage is the answer of a gateway's GET /v1/queue: a part of the TotalCount acknowledged entries that are not final.
+// QueuePage is the answer of a gateway's GET /v1/queue: a part of the TotalCount queued entries that are not final.
 type QueuePage struct {
 	// Status is EntryPending, EntryUndecided or EntryDropped.
 	Status     string        `json:"status"`
