@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/measure"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestBenchMeasuresLiveMembersAndCleansUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("resource use is read from /proc")
 	}

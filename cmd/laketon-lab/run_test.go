@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/wan"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // TestMain lets the test binary stand in for laketon-lab in the processes that a run starts.
@@ -60,6 +61,7 @@ func countRecords(t *testing.T, directory string, isMatch func(history.Record) b
 func isLogCheck(record history.Record) bool { return record.LogCheck != nil }
 
 func TestRunKeepsPromisesUnderLiesAndFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	path := writeScenario(t, `{"members": 7, "seed": 1, "duration": "16s", "parameters": {"epoch_length": 4},
 		"liars": {"count": 1, "behaviours": ["skewed_anchors"]},
 		"groups": [{"name": "faulty", "from": "honest", "count": 1}],
@@ -103,6 +105,7 @@ func requireCheckReplacesOnlyReport(t *testing.T, directory string) {
 }
 
 func TestRunWithoutFsyncLosesSentVotes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	directory, err := runScenario(t, writeScenario(t, `{"members": 4, "duration": "5s", "no_fsync": "all",
 		"faults": [{"at": "1s", "action": "power_loss", "target": "all"}]}`))
 	require.ErrorContains(t, err, "the run has violations")
@@ -110,6 +113,7 @@ func TestRunWithoutFsyncLosesSentVotes(t *testing.T) {
 }
 
 func TestKilledHostResumesItsRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	path := writeScenario(t, `{"members": 4, "hosts": 2, "duration": "20s"}`)
 	directory, startAt := filepath.Dir(path), time.Now().Add(5*time.Second).Format(time.RFC3339)
 	addresses, err := devnet.AssignLoopbackAddresses(4, 0)
@@ -154,6 +158,7 @@ func TestKilledHostResumesItsRun(t *testing.T) {
 }
 
 func TestRunDelaysAndDropsRealPackets(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// A round crosses between regions at least three times, and once after its slot has started.
 	t.Run("no lead", func(t *testing.T) { requireDelayedRound(t, `{"round_lead_ms": 0}`, 60) })
 	t.Run("default lead", func(t *testing.T) { requireDelayedRound(t, `{}`, 20) })

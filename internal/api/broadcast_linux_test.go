@@ -10,10 +10,12 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // The events exceed the socket buffers, so the kernel takes only part of a broadcast.
 func TestPausedSubscriberDelaysNoOtherAndLosesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithAndWithoutTLS(t, func(t *testing.T, serverTLS, clientTLS *tls.Config) {
 		node := apitest.StartNode(t, network, api.Limits{WriteTimeout: 2 * testTimeout})
 		config := node.Config
@@ -36,6 +38,7 @@ func TestPausedSubscriberDelaysNoOtherAndLosesNothing(t *testing.T) {
 }
 
 func TestIdleStreamCarriesHeartbeat(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	node := apitest.StartNode(t, network, api.Limits{})
 	node.PublishCertificates(chain[0])

@@ -13,10 +13,12 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // nginx uses HTTP/1.0 by default, in which an orderly close is the end of the body.
 func TestInterruptedHTTP10ExportIsNotComplete(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	node := apitest.StartNode(t, network, api.Limits{})
 	node.PublishCertificates(network.BuildChain(1500, nil)...)
 	serverTLS, clientTLS := createTLSConfigs()

@@ -20,6 +20,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/api/budget"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, serverTLS, clientTLS *tls.Config)) {
@@ -42,6 +43,7 @@ func measureLiveSize() int64 {
 }
 
 func TestLeasesCoverLiveMemory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const maxSize, maxConnectionCount = 16 << 20, 800
 	runWithAndWithoutTLS(t, func(t *testing.T, serverTLS, clientTLS *tls.Config) {
 		for _, pattern := range listClientPatterns(32) {

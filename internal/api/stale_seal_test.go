@@ -12,9 +12,11 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestStaleNodeDoesNotCallRepeatedSealOpen(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	node := apitest.StartNode(t, network, api.Limits{})
 	node.SignSeal = signFirstSeal
 	node.PublishCertificates(chain[0])

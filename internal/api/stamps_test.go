@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestRefuseInvalidStampRequests(t *testing.T) {
@@ -28,6 +29,7 @@ func TestRefuseInvalidStampRequests(t *testing.T) {
 }
 
 func TestTimeRefusalNamesReason(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for expected, status := range map[string]api.NodeStatus{
 		`forked.*fork`:                   {State: document.StateHalted, Reason: "fork", IsForked: true},
 		`catching-up.*catching_up`:       {State: document.StateRecovering, Reason: "catching_up", IsCatchingUp: true},
@@ -86,6 +88,7 @@ func putSeal(t *testing.T, node *apitest.Node, batch int, digest protocol.Hash, 
 }
 
 func TestSealAnswers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	digest, other, bearer := protocol.Hash{1}, protocol.Hash{2}, "Bearer "+apitest.Token
 	// Member 0 leads batches 1, 5 and 9.
 	sealedChain := network.BuildChain(9, func(header *protocol.Header) {

@@ -14,6 +14,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestOnlyShortTargetIsRedirected(t *testing.T) {
@@ -40,6 +41,7 @@ func (connection stalledConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestLeasesCoverParsedClientHello(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const maxSize = 16 << 20
 	config := apitest.StartNode(t, network, api.Limits{MaxHeapSize: maxSize}).Config
 	var clientTLS *tls.Config

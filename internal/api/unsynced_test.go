@@ -10,9 +10,11 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestNeverDenyBatchThatAwaitsItsSync(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	node := apitest.StartNode(t, network, api.Limits{})
 	node.PublishCertificates(chain[:2]...)
@@ -30,6 +32,7 @@ func TestArchivedBatchOfUnknownSetIsUnavailable(t *testing.T) {
 }
 
 func TestNeverDenyBatchOfServedHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	changing := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 16, SealLag: 2})
 	certificates, _ := changing.HandOver(testnet.Edit{JoinCount: 1}, nil)

@@ -11,9 +11,11 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestWaitLongerThanWriteTimeoutOverHTTP2(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	node := apitest.StartNode(t, network, api.Limits{WriteTimeout: 2 * time.Second})
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)

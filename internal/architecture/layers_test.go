@@ -24,7 +24,7 @@ const (
 // layers lists the packages under internal/, lowest first. A package may import its own layer and earlier ones.
 // An unlisted package has the layer of its parent, and all packages outside internal/ have the last one.
 var layers = [][]string{
-	{"atomicfile", "backoff", "channels", "credentialcheck", "curve", "descriptors", "fairshare", "hosttuning", "hsm", "literal", "logqueue", "pause", "priority", "sse", "storage/statefile"},
+	{"atomicfile", "backoff", "channels", "credentialcheck", "curve", "descriptors", "fairshare", "hosttuning", "hsm", "literal", "logqueue", "pause", "priority", "slowtest", "sse", "storage/statefile"},
 	{"protocol", "wire", "verify", "admission", "version", "gateway/entry", "gateway/erasure", "gateway/stream"},
 	{"signer", "config"},
 	{"consensus/safety", "restart"},

@@ -22,6 +22,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 )
 
@@ -171,6 +172,7 @@ func TestNameDamagedRecord(t *testing.T) {
 }
 
 func TestRejectRecordsWithRecomputedFrames(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	records, _ := audit.SplitRecords(t, exportHistory(t, shortRequest))
 	lastCertificateIndex := len(records) - 3
 	for _, options := range []audit.Options{{}, pinBatch(batchCount)} {
@@ -324,6 +326,7 @@ func TestKnownIssueExportCallsStoredBatchInvalidRange(t *testing.T) {
 }
 
 func TestVerifyAcrossChunks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	chain := network.BuildChain(2100, nil)
 	bundle := audit.ExportBundle(t, audit.BuildSource(t, network.Trust, chain), document.ExportRequest{})

@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func exportDirectory(t *testing.T, path string, request document.ExportRequest) ([]byte, error) {
@@ -41,6 +42,7 @@ func writeBundles(t *testing.T, source audit.Source, ranges ...[2]uint64) (path 
 }
 
 func TestDirectoryOfBundles(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	history := samples.BuildHistory(700)
 	source := audit.BuildSource(t, history.Trust, history.Chain, history.Evidence)

@@ -17,10 +17,12 @@ import (
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // TestAuditScripts runs testdata/audit/*.txtar against a node and a data directory with the sample history.
 func TestAuditScripts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	history, directory := samples.BuildHistory(100), t.TempDir()
 	require.NoError(t, history.WriteDataDirectory(directory))
 	genesisPath := filepath.Join(directory, "genesis.json")

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 const clusterTimeout = 2 * time.Minute
@@ -94,6 +95,7 @@ func saveResponse(t *testing.T, url string) (path string) {
 const verifiedBatchPattern = `batch (\d+) .* leader \d "member-00\d" .* verified`
 
 func TestSavedCertificateVerifiesAfterDevnetStops(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	directory := t.TempDir()
 	cluster := startDevnet(t, directory)
@@ -129,6 +131,7 @@ func parseBatch(t *testing.T, text string) (batch uint64) {
 }
 
 func TestDevnetFailsOverAndReportsLeaderlessRounds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	cluster := startDevnet(t, t.TempDir())
 	cluster.waitForOutput(verifiedBatchPattern)

@@ -18,11 +18,13 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 func TestExportRefusesObserverDirectoryThatLostAllHandovers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	directory, network := t.TempDir(), testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
 	_, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)

@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 )
 
@@ -113,6 +114,7 @@ func (fixture *verdictFixture) requireRefusals(t *testing.T, flags, documents, e
 }
 
 func TestVerifiersGiveExpectedVerdictsOnHandovers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fixture := createForkFixture(t)
 	// In this history the genesis set never retires.
 	unchanged := testnet.New(4, 1, fixture.network.Verifier.MemberSet.Parameters)

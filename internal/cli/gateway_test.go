@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func connectGateway(t *testing.T, manifest *devnet.Manifest, index int) *client.Gateway {
@@ -44,6 +45,7 @@ func readEntries(ctx context.Context, t *testing.T, gateway *client.Gateway, cou
 }
 
 func TestEntriesOfDevnetGatewaysSurviveKillAndAreProved(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	cluster := startDevnet(t, t.TempDir(), "--gateways")
 	manifest, killed := cluster.manifest, cluster.manifest.Members[3]

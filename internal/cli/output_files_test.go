@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // startNodeWithBatch returns a directory with the genesis.json of the node at nodeURL.
@@ -88,6 +89,7 @@ cmp production.json copy.json`)
 }
 
 func TestCheckpointNeverReturnsToRetiredSet(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	directory, laggingURL := startNodeWithBatch(t)
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())

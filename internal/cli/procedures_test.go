@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // oldCluster is four node processes that continue a generated history. Scripts run in directory, which has the genesis.
@@ -106,6 +107,7 @@ func (c *oldCluster) sealNextBatch() uint64 {
 }
 
 func TestDocumentedStandingOutOfLottery(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := startOldCluster(t)
 	examples := c.listExamples("Standing out of the lottery")
@@ -140,6 +142,7 @@ func TestDocumentedStandingOutOfLottery(t *testing.T) {
 }
 
 func TestDocumentedPlannedStopRecordsLastSeal(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := startOldCluster(t)
 	batch := c.sealNextBatch()
@@ -157,6 +160,7 @@ laketon verify --genesis genesis.json --file batch.csv seal.json`, batch)
 }
 
 func TestDocumentedFilesSufficeForCompleteAudit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := startOldCluster(t)
 	waitUntilStatusSucceeds(t, c.directory, fmt.Sprintf("NODE=%s\n%s", c.Manifest.Members[0].APIURL, c.listExamples("Checkpoint files")[0]))
@@ -195,6 +199,7 @@ tail -n 1 with-handovers.json > receipt.json; cp "$DATA_DIR/handovers.log" .`, l
 }
 
 func TestDocumentedFinalExportAfterLossOfQuorum(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := startOldCluster(t)
 	certified := c.waitForBatch(func(*document.Certificate) bool { return true })

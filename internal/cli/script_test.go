@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestMain(m *testing.M) {
@@ -26,6 +27,7 @@ var scriptCommands = map[string]func(*testscript.TestScript, bool, []string){
 
 // TestScripts runs testdata/*.txtar.
 func TestScripts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	testscript.Run(t, testscript.Params{Dir: "testdata", Cmds: scriptCommands, RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
 		env.Setenv(signer.MarkerDirectoryVariable, os.Getenv(signer.MarkerDirectoryVariable))
 		return nil

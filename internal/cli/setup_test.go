@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 var hexValue = regexp.MustCompile(`"[0-9a-f]{64,}"`)
@@ -35,6 +36,7 @@ func getCommandOutput(t require.TestingT, arguments ...string) string {
 }
 
 func TestSetUpWithHostNamesEditedFilesAndMarkupInNames(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	names := []string{"<script>", "=1+1", `x" level=ERROR msg="`, "%s%d $(id)"}
 	addresses, err := devnet.AssignLoopbackAddresses(len(names), 0)

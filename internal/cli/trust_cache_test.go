@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
@@ -37,6 +38,7 @@ func writeRotatedHistory(t *testing.T, directory, name string, handoverCount int
 }
 
 func TestCacheNeverChangesVerdict(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const handoverCount = minCachedHandoverCount + 2
 	directory := t.TempDir()

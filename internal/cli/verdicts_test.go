@@ -25,6 +25,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 var secondVerifierPath = flag.String("second-verifier", "", "absolute `path` of verifier/dist/cli/main.js, which must then give the same verdicts")
@@ -263,6 +264,7 @@ func TestProveTurnsConflictingDocumentsIntoEvidence(t *testing.T) {
 }
 
 func TestErrorsOmitPasswordsAndSecretFiles(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fixture := createVerdictFixture(t)
 	server := httptest.NewServer(nil)
 	defer server.Close()

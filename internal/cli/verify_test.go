@@ -17,11 +17,13 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // TestClientScripts runs testdata/client/*.txtar against a node of a 300-member
 // network with three batches, in which round 2 is leaderless.
 func TestClientScripts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	network := testnet.New(300, 1, protocol.GetDefaultParameters())
 	chain := network.BuildChain(3, apitest.FailRoundsBefore(network, 2, 1))
 	node := apitest.StartNode(t, network, api.Limits{})

@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 var (
@@ -119,6 +120,7 @@ func TestLatestBatchNeverDecreases(t *testing.T) {
 }
 
 func TestFailOverFromFaultyNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	honest := startHonestNode(t, chain...)
 	for expected, faultyURL := range map[string]string{
 		"leader=3, expected 0":               startConstantNode(t, strings.Replace(encodeCertificate(t, chain[0]), `"leader":0`, `"leader":3`, 1), false),

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // droppingConnection discards all traffic once isDropping is set, like a firewall that has lost the connection's state.
@@ -46,6 +47,7 @@ func newDroppingDialer(isDropping *atomic.Bool) func(context.Context, string, st
 }
 
 func TestWatchLeavesDeadHTTP2Connection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	node := startHonestNode(t, chain[0])
 	var protocols http.Protocols

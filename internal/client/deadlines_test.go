@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // answerAfter is the result of a memoryTransport that takes delay.
@@ -221,6 +222,7 @@ func TestTimeoutClosesIdleConnections(t *testing.T) {
 
 // The handover that lengthens the period is on the second page.
 func TestFullHandoverPageRenewsProbe(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	parameters := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}
 	aged := testnet.New(4, 1, parameters)

@@ -20,6 +20,7 @@ import (
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // streamingTransport sends each certificate event at computeDueAt. memoryTransport answers the other requests.
@@ -53,6 +54,7 @@ func (transport streamingTransport) RoundTrip(request *http.Request) (*http.Resp
 
 // The first node's stream has a constant delay, and may be down at the start. The partner delays random certificates.
 func TestWatchInvariantsHoldForRandomDelays(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const period, batchCount, settledBatch = 500 * time.Millisecond, 40, 24
 	var certificates []*document.Certificate
@@ -121,6 +123,7 @@ func TestWatchInvariantsHoldForRandomDelays(t *testing.T) {
 
 // In each phase, a random proper subset of the nodes is silent, and all calls have one random deadline.
 func TestStampInvariantsHoldForRandomPauses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const latency, detectionDuration = 400 * time.Millisecond, 3100 * time.Millisecond
 	hosts := []string{"own.invalid", "second.invalid", "third.invalid"}

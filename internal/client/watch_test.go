@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/sse"
 )
 
@@ -95,6 +96,7 @@ func TestWatchFailsOverFromInvalidStream(t *testing.T) {
 }
 
 func TestWatchFailsOverFromStalledNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// The certified times are 1 ms apart, so a node that sends one every 200 ms falls behind.
 	denseChain := network.BuildChain(100, func(header *protocol.Header) {
 		header.TimeUnixMillis = testnet.StartTimeUnixMillis + int64(header.Batch)

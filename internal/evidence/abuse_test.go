@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -148,6 +149,7 @@ func TestPolledProofFloodCostsOneProofForEachSender(t *testing.T) {
 }
 
 func TestFalseClaimsDelayNoProofBeyondTheTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	checkFalseClaims(t, 100)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // sendInvalid sends count statements of faulty member about number, each with another member's signature.
@@ -18,6 +19,7 @@ func (c *cluster) sendInvalid(faultyMember int, statementType protocol.Statement
 }
 
 func TestAcceptedStatementsAreProvedWhateverElseTheirSignerSent(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, statementType := range []protocol.StatementType{protocol.TypeProposal, protocol.TypeSeal} {
 		c := newModelCluster(t, 4, 1)
 		west, east := c.splitHalves()
@@ -49,6 +51,7 @@ func TestInvalidStatementsEndTheLinkAtTheLimitOfARound(t *testing.T) {
 }
 
 func TestOffendersAreProvedWithinTheTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	checkOffenders(t, 300)
 }

@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -38,6 +39,7 @@ func buildUnknownSetChain(c *cluster, length int) *wire.Chain {
 }
 
 func TestFlooderLosesItsLinksBeforeItsHalf(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, sendFlood := range map[string]func(c *cluster, node *testNode){
 		"distant votes at the permitted rate": func(c *cluster, node *testNode) {
@@ -89,6 +91,7 @@ func TestExpulsionLastsUntilTheAllowanceCoversTheExcess(t *testing.T) {
 }
 
 func TestHistoryAndDelayedInputExpelNobody(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newFullCluster(t)
 	node, chain := c.nodes[0], new(wire.Chain)
 	for round := range uint64(3 * wire.MaxChainCertificateCount) {
@@ -268,6 +271,7 @@ func TestOwnClaimsAboutDistantRoundsDelayNoProof(t *testing.T) {
 
 // Expected failure: a reader must compare the claims of all its peers to find the one that conflicts.
 func TestKnownIssueOwnClaimsDelayProof(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	isProved := func(claimCount uint64) bool {
 		c := newModelCluster(t, 11, 1)

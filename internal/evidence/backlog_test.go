@@ -8,10 +8,12 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // 99 members, each within its own rate, together exceed evidence.MaxAnnouncedCount.
 func TestFloodOfAllLiarsDropsNoHalf(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const floodingCount, votesPerSecond = 99, 15
 	isProved := func(floodDuration time.Duration) bool {
@@ -49,6 +51,7 @@ func backlogHalf(t *testing.T, round uint64, laterCount int) *cluster {
 }
 
 func TestBacklogIsReadFromTheTableWithoutPauses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := backlogHalf(t, 2, 5*512)
 	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 2, 0), c.nodes[1])
@@ -57,6 +60,7 @@ func TestBacklogIsReadFromTheTableWithoutPauses(t *testing.T) {
 }
 
 func TestBackloggedClaimIsAnnouncedAgainOnceItsRoundIsNear(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const round = 200
 	c := backlogHalf(t, round, 0)
@@ -70,6 +74,7 @@ func TestBackloggedClaimIsAnnouncedAgainOnceItsRoundIsNear(t *testing.T) {
 
 // The flood exceeds the rate at which the other node compares claims about old rounds.
 func TestFloodOfClaimsDelaysNoProofAgainstAnotherSender(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newModelCluster(t, 4, 2)
 	c.round = 1 << 20

@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -77,6 +78,7 @@ var equivocations = map[string]equivocation{
 }
 
 func TestOneConflictIsProvedAfterThePartition(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, play := range equivocations {
 		for _, roundCount := range []int{0, 100} {
 			for _, isRestarted := range []bool{false, true} {
@@ -125,6 +127,7 @@ func sendConsistentVotes(c *cluster, roundCount int, west, east []*testNode) {
 }
 
 func TestConflictsAtBothEndsOfAFiveMinutePartitionAreProved(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newModelCluster(t, 31, 10)
 	west, east := c.splitHalves()
 	all := c.faultyMembers
@@ -237,6 +240,7 @@ func TestLostFramesAreRepeated(t *testing.T) {
 }
 
 func TestHealthyClusterSendsNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
 	startCount := c.sumStatistics().FrameCount
@@ -291,6 +295,7 @@ func TestForkConvictsMoreThanAThirdAtEveryNode(t *testing.T) {
 }
 
 func TestProposalsAndSealsOfAllFaultyMembersMeetAfterThePartition(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, name := range []string{"two proposals", "two seals", "proposal against the certified one"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -304,6 +309,7 @@ func TestProposalsAndSealsOfAllFaultyMembersMeetAfterThePartition(t *testing.T) 
 }
 
 func TestCoordinatorsSecondProposalMeetsItsCertifiedOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, knowsCertificate := range []bool{false, true} {
 		c := newModelCluster(t, 300, 99)

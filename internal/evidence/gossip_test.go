@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 const (
@@ -73,6 +74,7 @@ func TestProposalFarFromItsRoundIsAnnouncedToEveryPeer(t *testing.T) {
 
 // The equivocator sends one proposal a round, which is within its limits. After the heal no node forwards them all.
 func TestProposalsAtTwoIsolatedNodesMeetAfterALongPartition(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, conflictOffset := range []uint64{60, 400} {
 		c := newModelCluster(t, 300, 99)
@@ -112,6 +114,7 @@ func TestReplayedCertifiedProposalIsNotForwarded(t *testing.T) {
 
 // The holder has the proposals of 5,000 failed rounds, which the peers outside its sample have never been sent.
 func TestOldProposalsDoNotDelayTheClaimOfAVote(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newModelCluster(t, 300, 299)
 	receivers := c.recordReceivers(protocol.TypeSkip)
@@ -128,6 +131,7 @@ func TestOldProposalsDoNotDelayTheClaimOfAVote(t *testing.T) {
 }
 
 func TestProposalsOfAllFaultyMembersInEveryRoundBuildNoBacklog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newModelCluster(t, 300, 299)
 	receivers := c.recordReceivers(protocol.TypeSeal)
@@ -231,6 +235,7 @@ func TestEarlyProposalMeetsTheCertifiedOneAlthoughItsClaimWasDropped(t *testing.
 
 // The faulty members pass the certificates to two isolated nodes, which therefore gossip their proposals in time, to nobody.
 func TestOldProposalsOfTwoNodesThatFollowedTheChainInIsolationMeet(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
 	isolated, _ := c.splitNodes(2)

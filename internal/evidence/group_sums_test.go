@@ -9,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -99,6 +100,7 @@ func TestForgedSupersetReplacesNoValidSum(t *testing.T) {
 
 // Each of 15 collectors sends 6 sums of each vote type in every round, and no certificate covers any of them.
 func TestHonestCollectorsOfSixSitesAreNeitherThrottledNorExpelled(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const collectorCount, roundCount = 15, 400
 	for _, isCertified := range []bool{true, false} {

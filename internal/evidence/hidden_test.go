@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -101,6 +102,7 @@ var hiddenConflicts = map[string]func(c *cluster, holder *testNode, others []*te
 }
 
 func TestProposalsAndSealsMeetAlthoughFaultyMembersForwardNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, play := range hiddenConflicts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,6 +112,7 @@ func TestProposalsAndSealsMeetAlthoughFaultyMembersForwardNothing(t *testing.T) 
 }
 
 func TestProposalsOfAllFaultyMembersMeetDuringAStall(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
 	c.readAllLogs()
@@ -138,6 +141,7 @@ func (c *cluster) countFrames(run func()) int {
 }
 
 func TestFailedRoundsCostEachNodeAFewFramesASlot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	checkFailedRoundCost(t, 300)
 }
@@ -166,6 +170,7 @@ func checkFailedRoundCost(t *testing.T, memberCount int) {
 }
 
 func TestVotesForDistantRoundsCostFewFramesAndStillMeet(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
 	c.readAllLogs()

@@ -12,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -88,6 +89,7 @@ func (h *history) listEquivocators() (indexes []int) {
 }
 
 func TestRandomHistoriesProveExactlyTheirEquivocators(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	equivocatorCount := 0
 	for seed := range *seedCount {

@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -120,6 +121,7 @@ func TestInvalidVoteOfAnOffenderCausesNoCheckOfACertificate(t *testing.T) {
 }
 
 func TestCertificateFloodIsBoundedAndDisplacesNoOtherSender(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const secondCount, chainLength = 4, 1000
 	c := newModelCluster(t, 130, 43)

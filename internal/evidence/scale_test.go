@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 var isFullScale = flag.Bool("full-scale", false, "run the slow tests with 1,000 members")
@@ -13,6 +14,7 @@ var isFullScale = flag.Bool("full-scale", false, "run the slow tests with 1,000 
 const largeMemberCount, largeFaultyMemberCount = 1000, 333
 
 func TestTwoProposalsMeetAmongAThousandMembers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	checkHiddenConflict(t, largeMemberCount, hiddenConflicts["two proposals in a skipped round"])
 }

@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -60,6 +61,7 @@ func countArchiveReads(c *cluster, log evidence.Log) int {
 
 // The faulty member's distant votes are more than a peer reads in 10 s.
 func TestNewClaimOvertakesABacklog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const claimCount = 60_000
 	c := newModelCluster(t, 4, 2)
 	c.runFor(proofTimeout)
@@ -75,6 +77,7 @@ func TestNewClaimOvertakesABacklog(t *testing.T) {
 }
 
 func TestFloodOfAllFaultyMembersDisplacesNoEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newModelCluster(t, 300, 298)
 	west, east := c.splitHalves()

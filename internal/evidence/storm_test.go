@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -75,6 +76,7 @@ func runStorm(t testing.TB, memberCount int, play storm) (time.Duration, evidenc
 }
 
 func TestStormCostsEachNodeAboutOneProofPerFaultyMemberAtMost(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, current := range storms {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()

@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
@@ -30,6 +31,7 @@ func (f *firm) countOutcomes(first, last uint64) (voidCount, entryCount int) {
 }
 
 func TestMostBatchesAreSealedIfLoadExceedsUplinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// A batch of over 320 to 400 kB is void. The firms offer 600 kB in each period.
 	const contentBytesPerPeriod, periodCount, entrySize = 200_000, 40, 15_000
 	delayShards := func(route peer.Route, handler peer.Handler) peer.Handler {
@@ -83,6 +85,7 @@ func TestGatewayRefusesEntriesWhileItsStreamLags(t *testing.T) {
 }
 
 func TestReadersKeepWaitingForRelaysWhileAllAreSlow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 7}, func(c *cluster) {
 		var shardRequestCount atomic.Int64
 		for _, f := range c.firms {

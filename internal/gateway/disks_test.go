@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/gateway"
 	"laketon.example/laketon/internal/gateway/reader"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
 )
@@ -34,6 +35,7 @@ func (f *firm) replaceDisk(directory string) {
 }
 
 func TestRandomFaultsLoseAndRepeatNoEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range *historyCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4, seed: seed}, func(c *cluster) {

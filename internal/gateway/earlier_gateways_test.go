@@ -23,6 +23,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
@@ -65,6 +66,7 @@ func (c *cluster) restartRunningGateways(added ...*firm) {
 }
 
 func TestNoEntryOvertakesThoseOfUnreachableGateway(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isStopped := range []bool{true, false} {
 		t.Run(fmt.Sprint("isStopped=", isStopped), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -93,6 +95,7 @@ func TestNoEntryOvertakesThoseOfUnreachableGateway(t *testing.T) {
 }
 
 func TestFirmAbandonsGatewayWhoseDiskIsLost(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -108,6 +111,7 @@ func TestFirmAbandonsGatewayWhoseDiskIsLost(t *testing.T) {
 }
 
 func TestMovesAfterStopWithoutPendingEntriesNeedNoOption(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		current := c.firms[3]
 		other := current.addGateway(c.TempDir())
@@ -144,6 +148,7 @@ func TestMovedDirectoryAwaitsNoPredecessor(t *testing.T) {
 }
 
 func TestSuccessorWaitsForStoppedDrainingGateway(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -159,6 +164,7 @@ func TestSuccessorWaitsForStoppedDrainingGateway(t *testing.T) {
 }
 
 func TestSuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -181,6 +187,7 @@ func TestSuccessorWaitsForGatewayWithFullDiskUntilItIsAbandoned(t *testing.T) {
 
 // The gateway signs that it has drained with the next certificate, which also closes its connections.
 func TestGatewayThatIsStoppedAtItsLastEntryReleasesSuccessor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hasSigned := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasSigned=", hasSigned), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -205,6 +212,7 @@ func TestGatewayThatIsStoppedAtItsLastEntryReleasesSuccessor(t *testing.T) {
 }
 
 func TestSigningOutageAcrossRotationKeepsOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch, outageBatchCount = 20, 80
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
 	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}, editParameters: editParameters}, func(c *cluster) {
@@ -222,6 +230,7 @@ func TestSigningOutageAcrossRotationKeepsOrder(t *testing.T) {
 }
 
 func TestGatewayIsNotSupersededByItsOwnTakeover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -237,6 +246,7 @@ func TestGatewayIsNotSupersededByItsOwnTakeover(t *testing.T) {
 }
 
 func TestSupersededGatewayWithActiveRecordOnItsDiskKeepsItsRank(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second, path := first.addGateway(c.TempDir()), filepath.Join(first.config.DataDirectory, "identity")
@@ -256,6 +266,7 @@ func TestSupersededGatewayWithActiveRecordOnItsDiskKeepsItsRank(t *testing.T) {
 }
 
 func TestDrainingGatewayKeepsItsRankWithoutIdentityOrBootstrapAddresses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, prepareRestart := range map[string]func(*firm){
 		"identity":  func(f *firm) { require.NoError(f, os.Remove(filepath.Join(f.config.DataDirectory, "identity"))) },
 		"bootstrap": func(f *firm) { f.config.BootstrapAddresses = nil },
@@ -277,6 +288,7 @@ func TestDrainingGatewayKeepsItsRankWithoutIdentityOrBootstrapAddresses(t *testi
 }
 
 func TestSupersededGatewayOfRemovedFirmLearnsOutcomesUnlessAbandoned(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 60
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
 	for _, name := range []string{"draining", "unreported", "abandoned"} {
@@ -312,6 +324,7 @@ func TestSupersededGatewayOfRemovedFirmLearnsOutcomesUnlessAbandoned(t *testing.
 }
 
 func TestKnownIssueEarlierGatewayOfRemovedFirmStaysUndecidedAfterRotation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 60
 	edits := []testnet.Edit{{Rotating: []protocol.MemberID{4}}, {Leaving: []protocol.MemberID{4}}}
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch / 2 }
@@ -334,6 +347,7 @@ func TestKnownIssueEarlierGatewayOfRemovedFirmStaysUndecidedAfterRotation(t *tes
 }
 
 func TestGatewayRestartsAfterTakeoverFromCrashedSuccessor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -352,6 +366,7 @@ func TestGatewayRestartsAfterTakeoverFromCrashedSuccessor(t *testing.T) {
 }
 
 func TestThirdGatewayWaitsForOneThatCrashedBeforeTakeover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -370,6 +385,7 @@ func TestThirdGatewayWaitsForOneThatCrashedBeforeTakeover(t *testing.T) {
 }
 
 func TestGatewayThatSignsLateIsAwaitedAtNextFailover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -396,6 +412,7 @@ func TestGatewayThatSignsLateIsAwaitedAtNextFailover(t *testing.T) {
 }
 
 func TestGatewayThatSignsAgainRanksAfterThoseThatItDisplaces(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -420,6 +437,7 @@ func TestGatewayThatSignsAgainRanksAfterThoseThatItDisplaces(t *testing.T) {
 }
 
 func TestMovedDrainingGatewayKeepsItsRank(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
@@ -437,6 +455,7 @@ func TestMovedDrainingGatewayKeepsItsRank(t *testing.T) {
 }
 
 func TestAbandonmentAndWaitOutlastDiskOfSuccessor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isDraining := range []bool{true, false} {
 		t.Run(fmt.Sprint("isDraining=", isDraining), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -469,6 +488,7 @@ func TestAbandonmentAndWaitOutlastDiskOfSuccessor(t *testing.T) {
 }
 
 func TestCanceledFailoverNeedsNoOption(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -487,6 +507,7 @@ func TestCanceledFailoverNeedsNoOption(t *testing.T) {
 }
 
 func TestStoppedSparesDoNotReleaseEachOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -505,6 +526,7 @@ func TestStoppedSparesDoNotReleaseEachOther(t *testing.T) {
 }
 
 func TestReportsOfStopsDoNotDisplaceDrainingRecord(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		latest := first.addGateway(c.TempDir())
@@ -523,6 +545,7 @@ func TestReportsOfStopsDoNotDisplaceDrainingRecord(t *testing.T) {
 }
 
 func TestMovedDirectoryOfCrashedGatewayReleasesSuccessor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -538,6 +561,7 @@ func TestMovedDirectoryOfCrashedGatewayReleasesSuccessor(t *testing.T) {
 }
 
 func TestReportForFormerAddressDoesNotCoverLaterGatewayThere(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		moved := c.firms[3]
 		reusing, last := moved.addGateway(c.TempDir()), moved.addGateway(c.TempDir())
@@ -563,6 +587,7 @@ func TestReportForFormerAddressDoesNotCoverLaterGatewayThere(t *testing.T) {
 }
 
 func TestGatewayKeepsItsRankWithoutIdentityAfterTakeover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -662,6 +687,7 @@ func TestRecordsOfRetiredKeyStopNoGateway(t *testing.T) {
 }
 
 func TestInterruptedStartAfterCanceledFailoverNeedsNoOption(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isConnected := range []bool{false, true} {
 		t.Run(fmt.Sprint("isConnected=", isConnected), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -701,6 +727,7 @@ func TestGatewayThatIsCutOffAtRotationReportsNoDrain(t *testing.T) {
 }
 
 func TestRestartsOfThirdSupersededGatewayKeepOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		gateways := []*firm{c.firms[3]}
 		c.startAndWait(c.firms...)
@@ -724,6 +751,7 @@ func TestRestartsOfThirdSupersededGatewayKeepOrder(t *testing.T) {
 
 // The application posts each entry to one of three gateways, and to another only if that refuses it. It repeats no acknowledged entry.
 func TestRandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// With this seed, a gateway is superseded while it awaits its predecessor. One history takes as long as three of the other random tests.
 	const firstSeed = 25
 	for seed := uint64(firstSeed); seed < firstSeed+(*historyCount+2)/3; seed++ {
@@ -789,6 +817,7 @@ func TestRandomRestartsAndPartitionsOfOneFirmsGatewaysKeepOrder(t *testing.T) {
 
 // The moved gateway has yet to report for its former address when it is cut off, and a later process there has pending entries by then.
 func TestLateReportReplacesNoDrainingRecordOfLaterProcess(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		moved, setFirstConnected := first.addGateway(first.config.DataDirectory), first.interceptDials()
@@ -828,6 +857,7 @@ func TestLateReportReplacesNoDrainingRecordOfLaterProcess(t *testing.T) {
 }
 
 func TestAbandonmentOfDrainingGatewayOutlastsEarlyRestart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, drainingCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("drainingCount=", drainingCount), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {

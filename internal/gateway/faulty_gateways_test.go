@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/lab/gatewayadversary"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // corruptMembers gives behaviours to as many of the last members as may be faulty, and returns those.
@@ -27,6 +28,7 @@ func (c *cluster) corruptMembers(behaviours ...string) (coalition []protocol.Mem
 }
 
 func TestFaultyGatewaysLoseAndRepeatNoEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		behaviour   string
 		memberCount int

@@ -18,6 +18,7 @@ import (
 
 	"laketon.example/laketon/internal/gateway/queue"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
@@ -203,6 +204,7 @@ func (f *faultyFirm) runFault(kind string, isOldest, isRunning bool, changeFile 
 
 // The application posts an entry again only after a reported loss, so checkStreams finds each silent loss, reordering or repetition.
 func TestFaultOfEachFileLosesAndRepeatsNoEntrySilently(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, changeFile := range fileFaults {
 		for state, isRunning := range map[string]bool{"running": true, "stopped": false} {
 			t.Run(name+"/"+state, func(t *testing.T) {
@@ -238,6 +240,7 @@ func TestFaultOfEachFileLosesAndRepeatsNoEntrySilently(t *testing.T) {
 
 // Each file of a copy that is taken while the gateway runs can be from before or after some entries became final.
 func TestOnlineBackupOpensInAnyOrderOfItsFiles(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		f := c.startFaultyFirm()
 		var copies []string

@@ -14,9 +14,11 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestEntriesAreFinalWithinSealLagAndHaveProofs(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, sealLag := range []uint32{1, 2, 8} {
 		t.Run(fmt.Sprint("sealLag=", sealLag), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4, editParameters: func(parameters *protocol.Parameters) { parameters.SealLag = sealLag }}, func(c *cluster) {
@@ -34,6 +36,7 @@ func TestEntriesAreFinalWithinSealLagAndHaveProofs(t *testing.T) {
 }
 
 func TestBacklogBeyondBatchSizeDrainsWithoutDelayingSmallFirm(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 7}, func(c *cluster) {
 		c.startAndWait(c.firms...)
 		for _, busy := range c.firms[1:] {
@@ -48,6 +51,7 @@ func TestBacklogBeyondBatchSizeDrainsWithoutDelayingSmallFirm(t *testing.T) {
 }
 
 func TestStreamStartsAtApprovedChangeAndContinuesAcrossHandovers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	edits := []testnet.Edit{{Parameters: new(buildParameters())}, {JoinCount: 2, Rotating: []protocol.MemberID{1}}, {Leaving: []protocol.MemberID{2}}}
 	runCluster(t, clusterOptions{memberCount: 4, edits: edits, editParameters: func(parameters *protocol.Parameters) { parameters.MaxBatchMiB = 0 }}, func(c *cluster) {
 		rotated, leaver, joiner := c.firms[1], c.firms[2], c.firms[4]

@@ -20,6 +20,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func (f *firm) removeDirectory(name string) {
@@ -132,12 +133,14 @@ func runStoppedStream(t *testing.T, test func(c *cluster, expectedReason, backup
 }
 
 func TestKnownIssueStreamStopsWithoutAnyCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runStoppedStream(t, func(c *cluster, _, _ string, _ *firm) {
 		knownissue.RequireReproduced(c.T, c.firms[0].getStatus().State == document.GatewayCatchingUp)
 	})
 }
 
 func TestStoppedStreamGivesReasonAndQueueAndResumesWithOneCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runStoppedStream(t, func(c *cluster, expectedReason, backupOfLeader string, leader *firm) {
 		var page document.QueuePage
 		c.firms[0].requireCatchingUp(expectedReason)
@@ -156,6 +159,7 @@ func TestStoppedStreamGivesReasonAndQueueAndResumesWithOneCopy(t *testing.T) {
 }
 
 func TestStreamContinuesAfterChangeThatReplacesAllMembers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 24
 	edits := []testnet.Edit{{JoinCount: 4, Leaving: []protocol.MemberID{0, 1, 2, 3}}}
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
@@ -283,6 +287,7 @@ func measureReplay(c *cluster, batchCount uint64, isPruned bool) time.Duration {
 
 // Expected failure: a gateway gets at most 8 certificates in a round trip, first to link them and then to apply them. That takes over 2 s here.
 func TestKnownIssuePrunedCertificatesDelayStream(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const batchCount, maxDuration = 128, 2 * period
 	t.Parallel()
 	options := clusterOptions{memberCount: 4, editParameters: func(parameters *protocol.Parameters) { parameters.EpochLength = 2 * batchCount }}

@@ -17,9 +17,11 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestKnownIssueBacklogOfLeavingFirmIsDropped(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 24
 	runCluster(t, clusterOptions{memberCount: 5, edits: []testnet.Edit{{Rotating: []protocol.MemberID{4}}, {Leaving: []protocol.MemberID{4}}}}, func(c *cluster) {
 		leaver := c.firms[4]

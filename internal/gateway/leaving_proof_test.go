@@ -15,10 +15,12 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // Each proof is requested first from a peer that repeats the previous one, which is valid.
 func TestFormerMemberRefusesValidProofOfAnotherEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 24
 	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
 	runCluster(t, clusterOptions{memberCount: 5, edits: edits}, func(c *cluster) {

@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func (f *firm) listDroppedEntries() (dropped []document.PostedEntry) {
@@ -32,6 +33,7 @@ func (f *firm) listDroppedEntries() (dropped []document.PostedEntry) {
 }
 
 func TestEachEntryOfLeavingFirmIsFinalOrListedAsDropped(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 24
 	for _, backlogCount := range []int{1, 400} {
 		t.Run(fmt.Sprint("backlogCount=", backlogCount), func(t *testing.T) {
@@ -83,6 +85,7 @@ func TestEntryOfRunBeforeNamingIsNotReportedAsDropped(t *testing.T) {
 }
 
 func TestFirmRemovedWhileDownLearnsOutcomeOfEachEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 36
 	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch / 2 }
@@ -150,6 +153,7 @@ func (f *firm) listEntryStatuses() (statuses []string) {
 }
 
 func TestFormerMemberProvesItsLastEntries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 24
 	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
 	runCluster(t, clusterOptions{memberCount: 5, edits: edits}, func(c *cluster) {
@@ -170,6 +174,7 @@ func TestFormerMemberProvesItsLastEntries(t *testing.T) {
 }
 
 func TestRestartedFormerMemberProvesItsLastEntries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 24
 	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
 	runCluster(t, clusterOptions{memberCount: 5, edits: edits}, func(c *cluster) {
@@ -223,6 +228,7 @@ func (c *cluster) rejoinWithFinalEntry() (joiner *firm, posted document.PostedEn
 }
 
 func TestFirmThatRejoinsUnderItsNameRepeatsNoEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const removalBatch = 24
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = removalBatch }
 	leaving, names := []protocol.MemberID{3}, []string{"member-0003"}

@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // startPeersOfLastFirm starts the first three gateways, and returns a function that signs a record for the address of firm 3 and adds it at each.
@@ -37,6 +38,7 @@ func (c *cluster) startPeersOfLastFirm() (addRecord func(peer.Record)) {
 
 // A node that lags signs for a batch before that of the gateway's last stop.
 func TestRecordBeforeOwnStopReportLetsNoEntryOvertake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first, addRecord := c.firms[3], c.startPeersOfLastFirm()
 		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
@@ -89,6 +91,7 @@ func TestKnownIssueGatewayWithLateFenceSupersedesLaterOne(t *testing.T) {
 
 // The former gateway hangs while its address moves to the second, and resumes once that one has crashed.
 func TestFormerGatewayAtSameAddressLetsNoEntryOvertake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, learnsOfSuccessor := range []bool{true, false} {
 		t.Run(fmt.Sprint("learnsOfSuccessor=", learnsOfSuccessor), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -120,6 +123,7 @@ func TestFormerGatewayAtSameAddressLetsNoEntryOvertake(t *testing.T) {
 }
 
 func TestFormerGatewayAtSameAddressReplacesNoDrainingRecord(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		former := c.firms[3]
 		second, latest := former.addGateway(c.TempDir()), former.addGateway(c.TempDir())
@@ -168,6 +172,7 @@ func (c *cluster) drainRestoredGateway() (restored, spare *firm) {
 }
 
 func TestKnownIssueDrainedBackupIsAwaitedUntilItStops(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		_, spare := c.drainRestoredGateway()
 		knownissue.RequireReproduced(t, !spare.isReady())
@@ -175,6 +180,7 @@ func TestKnownIssueDrainedBackupIsAwaitedUntilItStops(t *testing.T) {
 }
 
 func TestStopOfDrainedBackupReleasesSuccessor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		restored, spare := c.drainRestoredGateway()
 		restored.stopGateway()

@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // wrapRoute makes the gateway answer route with handleRequest, which receives the honest handler.
@@ -68,6 +69,7 @@ func TestUnreachableHolderCausesNoSkip(t *testing.T) {
 }
 
 func TestClaimBelowRequestedBatchIsIgnoredAndSkipKeepsStoredBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		c.firms[0].wrapRoute(peer.GetBatch, func(context.Context, *peer.Request, peer.Handler) ([]byte, error) { return nil, &peer.PrunedError{} })
 		returning := c.outlastRetention()

@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/gateway/queue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
@@ -75,6 +76,7 @@ func TestGatewayStaysReadyWhileAllBatchesAreVoid(t *testing.T) {
 }
 
 func TestGatewayIsNotReadyWhileDiskOfQueueFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, kind := range []string{"pending/*.segment", "acknowledged_serials"} {
 		t.Run(kind, func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestReplayGetsCertificatesThatNodeHasPruned(t *testing.T) {
@@ -90,6 +91,7 @@ func TestDamagedBatchesAreRepairedFromPeers(t *testing.T) {
 }
 
 func TestGatewayFetchesPrunedCertificatesFasterThanPeersMayAskItsNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const batchCount, peerRequestsPerSecond = 200, 50
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		f := c.firms[3]

@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestNewIdentityAndRotationRevokeCopyOfIdentity(t *testing.T) {
@@ -63,6 +64,7 @@ func TestRestoredBackupDoesNotReviveRevokedKey(t *testing.T) {
 
 // The active gateway never stops waiting for the second, so it has settled no earlier record.
 func TestGatewayOfRemovedFirmRefusesRevokedKey(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 60
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
 	runCluster(t, clusterOptions{memberCount: 5, edits: []testnet.Edit{{Leaving: []protocol.MemberID{4}}}, editParameters: editParameters}, func(c *cluster) {

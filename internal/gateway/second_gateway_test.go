@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // addGateway returns a further gateway of the firm, which is down.
@@ -48,6 +49,7 @@ func (f *firm) listFinalKeys(member protocol.MemberID) (keys []string) {
 }
 
 func TestTwoGatewaysOfOneFirmLoseAndRepeatNoEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range 1 + *historyCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4, seed: seed}, func(c *cluster) {
@@ -89,6 +91,7 @@ func TestTwoGatewaysOfOneFirmLoseAndRepeatNoEntry(t *testing.T) {
 }
 
 func TestSupersededGatewayDrainsBesideBusySuccessorAfterPartition(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[1]
 		second, setConnected := first.addGateway(c.TempDir()), first.interceptDials()
@@ -122,6 +125,7 @@ func (f *firm) postBacklog(prefix string) []string {
 }
 
 func TestThreeGatewaysOfOneFirmDeliverInOrderOfAcknowledgement(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		gateways := []*firm{c.firms[1]}
 		c.startAndWait(c.firms...)
@@ -140,6 +144,7 @@ func TestThreeGatewaysOfOneFirmDeliverInOrderOfAcknowledgement(t *testing.T) {
 }
 
 func TestRestartOfSupersededGatewayLetsOtherOneDrain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[1]
 		second := first.addGateway(c.TempDir())
@@ -157,6 +162,7 @@ func TestRestartOfSupersededGatewayLetsOtherOneDrain(t *testing.T) {
 }
 
 func TestRotationDoesNotReactivateGatewayThatWasCutOff(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 40
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
 	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}, editParameters: editParameters}, func(c *cluster) {
@@ -220,6 +226,7 @@ func (f *firm) refuseDials(target *firm) {
 }
 
 func TestTakeoverFromUnreachableSuccessorKeepsOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -235,6 +242,7 @@ func TestTakeoverFromUnreachableSuccessorKeepsOrder(t *testing.T) {
 }
 
 func TestOutageOfBothGatewaysDuringDrainKeepsOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())
@@ -251,6 +259,7 @@ func TestOutageOfBothGatewaysDuringDrainKeepsOrder(t *testing.T) {
 }
 
 func TestRotationDuringDrainKeepsOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const handoverBatch = 20
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch }
 	runCluster(t, clusterOptions{memberCount: 4, edits: []testnet.Edit{{Rotating: []protocol.MemberID{3}}}, editParameters: editParameters}, func(c *cluster) {
@@ -268,6 +277,7 @@ func TestRotationDuringDrainKeepsOrder(t *testing.T) {
 }
 
 func TestSigningOutageDuringDrainKeepsOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		first := c.firms[3]
 		second := first.addGateway(c.TempDir())

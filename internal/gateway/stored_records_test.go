@@ -20,6 +20,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/segmentlog"
 )
@@ -53,6 +54,7 @@ func (f *firm) crashWithPendingEntry(setConnected func(bool)) string {
 }
 
 func TestRestartOfAllPeersLetsNoEntryOvertake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hasSpareRun := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasSpareRun=", hasSpareRun), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -78,6 +80,7 @@ func TestRestartOfAllPeersLetsNoEntryOvertake(t *testing.T) {
 }
 
 func TestGatewayThatReachesTooFewPeersLetsNoEntryOvertake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isNewDirectory := range []bool{true, false} {
 		t.Run(fmt.Sprint("isNewDirectory=", isNewDirectory), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -108,6 +111,7 @@ func TestGatewayThatReachesTooFewPeersLetsNoEntryOvertake(t *testing.T) {
 
 // Each spare stops before it has heard of the first gateway.
 func TestBrieflyRunningSparesLetNoEntryOvertake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, endSpare := range map[string]func(*firm){
 		"stopped": (*firm).stopGateway,
 		"crashed": func(f *firm) { f.refuseSignatures(1); f.stopGateway() },
@@ -190,6 +194,7 @@ func TestSupersededGatewayThatRestartsWithoutPeersTakesNoEntry(t *testing.T) {
 
 // The manual's restore omits sole_gateway. A snapshot keeps it, and only the application's repeated posts then keep the order.
 func TestRestoredBackupAmongEarlierPeersKeepsOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isSnapshot := range []bool{false, true} {
 		t.Run(fmt.Sprint("isSnapshot=", isSnapshot), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -264,6 +269,7 @@ func TestOnlyUsedDirectoryTrustsPeersOfEarlierRelease(t *testing.T) {
 }
 
 func TestPeersOfEarlierReleaseCountOnlyIfTheySawFormerRecord(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hasIdentity := range []bool{true, false} {
 		t.Run(fmt.Sprint("hasIdentity=", hasIdentity), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -320,6 +326,7 @@ func (f *firm) convertToReleasedDirectory() {
 }
 
 func TestReleasedSpareAmongEarlierPeersLetsNoEntryOvertake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hasMoved := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasMoved=", hasMoved), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -370,6 +377,7 @@ func TestReleasedDirectoryNeedsNoOptionAfterStartsWithoutPeers(t *testing.T) {
 }
 
 func TestAllReleasedDirectoriesStartTogether(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hasMoved := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasMoved=", hasMoved), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
@@ -389,6 +397,7 @@ func TestAllReleasedDirectoriesStartTogether(t *testing.T) {
 }
 
 func TestCleanMovesNeedNoOptionAfterOutageOfPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		latest := c.firms[3]
 		c.startAndWait(c.firms...)
@@ -495,6 +504,7 @@ func (c *cluster) replayDrainingRecord(moveCount int) (address string, latest *f
 }
 
 func TestReplayedRecordHoldsNoEntryAfterRestartOfPeers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		_, latest := c.replayDrainingRecord(1)
 		latest.waitForEmptyQueue()
@@ -502,6 +512,7 @@ func TestReplayedRecordHoldsNoEntryAfterRestartOfPeers(t *testing.T) {
 }
 
 func TestKnownIssueReplayedRecordHoldsEntriesAfterManyMoves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		address, latest := c.replayDrainingRecord(4)
 		time.Sleep((core.MaxLagBatchCount + 4) * period)

@@ -11,9 +11,11 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestFindNetworkThroughFewReachableAddresses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const memberCount, handoverCount, maxDuration = 300, 5, 30 * time.Second
 	network := testnet.New(memberCount, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
 	for index := range protocol.MemberID(handoverCount) {

@@ -21,6 +21,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // extractRelease returns the stopped cluster that testdata/releases/generate.py has made with commit, on free ports.
@@ -55,6 +56,7 @@ func fetchResponse(t *testing.T, url string) []byte {
 
 // The three networks have the same keys, and so the same restart markers. They run in turn.
 func TestNetworkOfEveryReleaseResumesWithItsHistory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, commit := range []string{"0fbfac0", "4b3e426", "24168be"} {
 		t.Run(commit, func(t *testing.T) {

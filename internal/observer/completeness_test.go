@@ -21,6 +21,7 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 )
 
@@ -104,6 +105,7 @@ func TestImportRepairsDamagedRecords(t *testing.T) {
 }
 
 func TestBackupNeedsProofAgainstReinstatedMember(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	epoch, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{0}}, convictFrom(epochLength-1))
@@ -169,6 +171,7 @@ func TestObserverWithLateBatchesRefusesEmptyEvidenceList(t *testing.T) {
 }
 
 func TestImportNeedsLatestBatchOfSource(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	chain := network.BuildChain(10, nil)
@@ -185,6 +188,7 @@ func TestImportNeedsLatestBatchOfSource(t *testing.T) {
 }
 
 func TestImportCopiesBatchesBetweenGapsOfSource(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	chain := network.BuildChain(60, nil)
@@ -193,6 +197,7 @@ func TestImportCopiesBatchesBetweenGapsOfSource(t *testing.T) {
 }
 
 func TestImportLinksRetiredBatchesAcrossGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
@@ -227,6 +232,7 @@ func TestRetiredKeysNeitherHaltNorEnterArchive(t *testing.T) {
 }
 
 func TestForkUnderCurrentKeysHaltsAfterHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// At batch 5 the headers have one parent, and only the proof against their signers shows the fork.
 	for _, forkBatch := range []uint64{1, 5} {

@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // createDamagedDirectory imports only certificates, and then damages the first handover.
@@ -44,6 +45,7 @@ func requireForgedHandoverRefused(t *testing.T, network *testnet.Network, chain 
 }
 
 func TestForgedHandoverAtMissingBatchIsRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
@@ -51,6 +53,7 @@ func TestForgedHandoverAtMissingBatchIsRefused(t *testing.T) {
 }
 
 func TestForgedHandoverIsRefusedIfLatestBatchIsLostHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	nextSet := network.BuildSuccession(testnet.Edit{Rotating: allMembers}).MemberSet
@@ -81,16 +84,19 @@ func importAfterTwinHandover(t *testing.T, skippedCount int, hasHashFile bool) e
 }
 
 func TestStoredChildRefutesTwinHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	require.NoError(t, importAfterTwinHandover(t, 0, false))
 }
 
 func TestStoredHashRefutesTwinHandoverInGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	require.NoError(t, importAfterTwinHandover(t, 1, true))
 }
 
 func TestStoredHashRefutesForgedHistoryWithoutArchive(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, buildForgery := range map[string]func(*testnet.Network) []*protocol.LeaderCertificate{
 		"forged handover": func(forged *testnet.Network) []*protocol.LeaderCertificate {
@@ -116,6 +122,7 @@ func TestStoredHashRefutesForgedHistoryWithoutArchive(t *testing.T) {
 }
 
 func TestDamagedHandoverHashesAreIgnoredAndRewritten(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
@@ -133,11 +140,13 @@ func TestDamagedHandoverHashesAreIgnoredAndRewritten(t *testing.T) {
 
 // The forged handover names the authentic member set, and the directory lacks its hash, its batch and the next.
 func TestTwinHandoverInGapNeedsHistoryProof(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	require.NoError(t, importAfterTwinHandover(t, 1, false))
 }
 
 func TestHistoryProofMayIncludeLongRunOfVoidBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const voidCount = 300
 	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
@@ -155,6 +164,7 @@ func TestHistoryProofMayIncludeLongRunOfVoidBatches(t *testing.T) {
 }
 
 func TestLostHandoversAreRefetchedAcrossPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	first, second := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
@@ -183,6 +193,7 @@ func TestLostHandoversAreRefetchedAcrossPages(t *testing.T) {
 
 // The failing status route keeps the follower from staging the handovers, so another task requests them first, and the store refuses them.
 func TestRefusalOfUnstagedHandoversIsNotAnInvalidAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)

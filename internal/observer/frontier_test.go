@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 )
 
@@ -47,6 +48,7 @@ func startPrunedSource(t *testing.T, network *testnet.Network, chain, exported [
 }
 
 func TestImportRestoresFrontierOfMissingBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	longest := network.BuildChain(160, nil)
@@ -62,6 +64,7 @@ func TestImportRestoresFrontierOfMissingBatches(t *testing.T) {
 }
 
 func TestObserverStoresOnlyAuthenticFrontier(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	chain, forged := network.BuildChain(150, nil), network.BuildChain(150, func(header *protocol.Header) { header.StampsRoot[0]++ })
@@ -75,6 +78,7 @@ func TestObserverStoresOnlyAuthenticFrontier(t *testing.T) {
 }
 
 func TestSingleMissingBatchesLeaveFrontierComplete(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	chain := network.BuildChain(60, nil)
@@ -107,12 +111,14 @@ func TestImportRestoresFrontierAtStartOfRetention(t *testing.T) {
 }
 
 func TestImportRestoresFrontierDespiteEarlyGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	require.NoError(t, importAndProveBatch(t, observer.ErrIncomplete, 142), "control: a later batch is missing")
 	require.NoError(t, importAndProveBatch(t, observer.ErrIncomplete, 105))
 }
 
 func TestImportWithoutOpenBatchCanContinueChain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	chain := network.BuildChain(20, nil)

@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func exportBundle(t *testing.T, source audit.Source, request document.ExportRequest) observer.BundleReader {
@@ -31,6 +32,7 @@ func exportBundle(t *testing.T, source audit.Source, request document.ExportRequ
 }
 
 func TestBundleImportKeepsEveryAuthenticCertificate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const recent, old = time.Hour, protocol.RetentionTime + time.Hour
 	for name, test := range map[string]struct {

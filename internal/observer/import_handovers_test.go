@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // startFailingSource is nodeURL, except that sendFailure answers the first failureCount requests whose path starts with pathPrefix.
@@ -40,6 +41,7 @@ func sendNoHandovers(response http.ResponseWriter) {
 }
 
 func TestImportStoresNothingUntilEverySourceHasAnswered(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		sendFailure                              func(http.ResponseWriter)
@@ -69,6 +71,7 @@ func TestImportStoresNothingUntilEverySourceHasAnswered(t *testing.T) {
 }
 
 func TestImportDoesNotSkipSourceAfterInvalidAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	chain := network.BuildChain(10, nil)
@@ -95,6 +98,7 @@ func TestImportDoesNotSkipSourceAfterInvalidAnswer(t *testing.T) {
 }
 
 func TestImportAcceptsSourcesThatLackHandovers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network, currentURL := startRotatedSource(t, 2, allMembers...)
 	_, laggingURL := startRotatedSource(t, 1, allMembers...)
@@ -106,6 +110,7 @@ func TestImportAcceptsSourcesThatLackHandovers(t *testing.T) {
 }
 
 func TestOnlyPinnedHandoverRefutesLaterBatchOfItsMemberSet(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network, rotatedURL := startRotatedSource(t, 1, allMembers...)
 	other := newNetwork()
@@ -117,6 +122,7 @@ func TestOnlyPinnedHandoverRefutesLaterBatchOfItsMemberSet(t *testing.T) {
 }
 
 func TestImportComparesHandoversFetchedForLatestBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for forgedCount, expectedErr := range []error{observer.ErrIncomplete, observer.ErrFork} {
 		t.Run(expectedErr.Error(), func(t *testing.T) {
@@ -144,6 +150,7 @@ func TestImportStoresHandoversFetchedForLatestBatch(t *testing.T) {
 }
 
 func TestImportRefusesPinnedHandoverServedAfterComparison(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	firstEpoch, pinnedSet := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)

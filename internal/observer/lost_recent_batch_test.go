@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // canRestoreWithoutBatches imports 160 batches from a source that lacks batches 10, 11 and firstLostBatch to lastLostBatch.
@@ -31,6 +32,7 @@ func canRestoreWithoutBatches(t *testing.T, firstLostBatch, lastLostBatch uint64
 }
 
 func TestImportRestoresFrontierDespiteLostRecentBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, lostBatch := range []uint64{118, 128, 129, 130, 150} {
 		t.Run(strconv.FormatUint(lostBatch, 10), func(t *testing.T) {
@@ -41,6 +43,7 @@ func TestImportRestoresFrontierDespiteLostRecentBatch(t *testing.T) {
 }
 
 func TestImportRestoresFrontierDespiteConsecutiveLostBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, lost := range [][2]uint64{{125, 126}, {150, 151}, {158, 159}, {13, 159}} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
@@ -51,6 +54,7 @@ func TestImportRestoresFrontierDespiteConsecutiveLostBatches(t *testing.T) {
 }
 
 func TestImportWithoutAnyFrontierContinuesOnlyPastSingleLostHeaders(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for lostCount, expected := range map[int]bool{1: true, 2: false} {
 		t.Run(strconv.Itoa(lostCount), func(t *testing.T) {

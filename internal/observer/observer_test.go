@@ -34,6 +34,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 )
 
@@ -238,6 +239,7 @@ func TestClusterRestoresLostArchivesFromObserver(t *testing.T) {
 }
 
 func TestRestartedObserverFillsGapsFromSourcesWithPartialHistory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	chain := network.BuildChain(30, backdateHeaders(time.Hour))

@@ -21,6 +21,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 const rootsPath = "/v1/stamps/roots"
@@ -57,6 +58,7 @@ func TestThirdObserverOfChainBecomesCurrent(t *testing.T) {
 }
 
 func TestPaddedPathsDoNotDenyChainedReceipts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 10_000, MaxTimeErrorMillis: 250, EpochLength: epochLength, SealLag: 2})
 	setTime := backdateHeaders(time.Second)
@@ -144,6 +146,7 @@ func TestMutualObserversStopRelayingRoots(t *testing.T) {
 }
 
 func TestRelayPassesOnRaisedWait(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	source, waits := startSource(t, network, network.BuildChain(1, backdateHeaders(time.Second))), make(chan string, 1)

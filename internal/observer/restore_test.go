@@ -14,9 +14,11 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestImportNeedsBatchFromEverySource(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	chain := network.BuildChain(10, nil)
@@ -34,6 +36,7 @@ func TestImportNeedsBatchFromEverySource(t *testing.T) {
 }
 
 func TestImportRestoresBackupThatEndsBeforeHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		rotating      []protocol.MemberID
@@ -50,6 +53,7 @@ func TestImportRestoresBackupThatEndsBeforeHandover(t *testing.T) {
 }
 
 func TestImportFindsShortMemberSetBelowUnlinkedBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	first, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)

@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
@@ -42,6 +43,7 @@ func requireNoStoredHandover(t *testing.T, directory string) {
 }
 
 func TestImportStoresOnlyHandoversThatReachPinnedOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, forgedCount := range map[string]int{"no forged handover": 0, "earlier forged handover": 1, "forged handover of the pinned number": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -86,6 +88,7 @@ func TestImportStoresNothingIfUnpinnedHandoversConflict(t *testing.T) {
 }
 
 func TestImportStoresNoUnpinnedHandoverIfSourceFailsToAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for failureCount, expectedErr := range map[int32]error{1: observer.ErrFork, 1000: observer.ErrIncomplete} {
 		network, honestURL := startRotatedSource(t, 1, allMembers...)

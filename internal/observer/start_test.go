@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func (running *runningObserver) fetchAnswer(t require.TestingT, path string) string {
@@ -52,6 +53,7 @@ func (running *runningObserver) requireCatchUpUntil(t *testing.T, batch uint64, 
 }
 
 func TestObserverIsCatchingUpUntilSourceHasAnswered(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	source := startSource(t, network, network.BuildChain(5, nil))
@@ -61,6 +63,7 @@ func TestObserverIsCatchingUpUntilSourceHasAnswered(t *testing.T) {
 }
 
 func TestObserverIsCatchingUpUntilRestartedSourceHasCaughtUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	genesis, source := apitest.BuildGenesis(network), startSource(t, network, network.BuildChain(5, nil))
@@ -75,6 +78,7 @@ func TestObserverIsCatchingUpUntilRestartedSourceHasCaughtUp(t *testing.T) {
 }
 
 func TestObserverIsCatchingUpUntilEverySourceWasAsked(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	chain := network.BuildChain(5, nil)
@@ -102,6 +106,7 @@ func TestObserverIsCatchingUpUntilEverySourceWasAsked(t *testing.T) {
 }
 
 func TestObserverIsCatchingUpBehindStartingObserver(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	source := startSource(t, network, network.BuildChain(5, nil))
@@ -113,6 +118,7 @@ func TestObserverIsCatchingUpBehindStartingObserver(t *testing.T) {
 }
 
 func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network, times, stampsRoots := newNetwork(), []int64{time.Now().Add(-time.Hour).UnixMilli()}, make([]protocol.Hash, 1)
 	buildChain := func() []*protocol.LeaderCertificate {
@@ -159,6 +165,7 @@ func TestObserverDeniesBatchesOnlyAfterItWasCurrent(t *testing.T) {
 }
 
 func TestFaultySourceDoesNotProlongCatchUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newNetwork()
 	honestURL := startSource(t, network, network.BuildChain(5, nil)).URL

@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // buildAncestors returns a header and its ancestors, newest first, whose signers change every runLength batches.
@@ -72,6 +73,7 @@ func listCertificateEdits(t *testing.T, network *testnet.Network) map[string]cer
 }
 
 func TestVerifyCertificatesMatchesSingleChecks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	network := newNetwork(10, 1)
 	verifier := network.Verifier
 	// The batch check has one pair per member with a run length of 1, and otherwise one per signer set.

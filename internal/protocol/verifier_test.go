@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestVerifyCertificateAtQuorumAndBelow(t *testing.T) {
@@ -22,6 +23,7 @@ func TestVerifyCertificateAtQuorumAndBelow(t *testing.T) {
 }
 
 func TestRefuseCertificateWithAnyByteChanged(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	network := getLargeNetwork()
 	verifyEncoding := func(encoded []byte) error {
 		certificate, err := decodeValue[protocol.LeaderCertificate](encoded)

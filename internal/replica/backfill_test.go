@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/wire"
 )
@@ -245,6 +246,7 @@ func TestHistoryServerBoundsRateOfEmptyResponses(t *testing.T) {
 }
 
 func TestHistoryServerWithSpareCapacityServesRefetchRate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	network, chain := getTestChain()
 	source := newTestConfig(t, network.Trust, chain)
 	source.HasSpareCapacity = func() bool { return true }
@@ -256,6 +258,7 @@ func TestHistoryServerWithSpareCapacityServesRefetchRate(t *testing.T) {
 }
 
 func TestHistoryServerBoundsTotalOfAllPeers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	_, chain := getTestChain()
 	source, sharedCount := newTestConfig(t, testnet.New(300, 1, protocol.GetDefaultParameters()).Trust, chain), 0
 	for _, count := range countServedBatches(t, source, 99, time.Second) {

@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 )
 
@@ -68,6 +69,7 @@ func TestNoReadReturnsForgedSignatureThatWasStoredByHash(t *testing.T) {
 }
 
 func TestLongGapIsFilledByHashAndEndsWithValidSignatures(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const batchCount, forgedBatch = longGapSize + 200, longGapSize + 20
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())

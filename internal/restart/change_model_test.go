@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // This model searches all runs of one member with three machines across member changes. A violation is a process that matches confirm,
@@ -271,6 +272,7 @@ func (c *changeSearch) findCounterexample() (counterexample string, stateCount i
 }
 
 func TestModelConfirmsOnlyCompleteLogAcrossMemberChanges(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var workers errgroup.Group
 	var totalCount atomic.Int64

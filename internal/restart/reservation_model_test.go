@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // This model searches all runs in which three logs of one member run at once. A violation is a round in which two of them may sign.
@@ -305,6 +306,7 @@ func TestModelGainsNoRoundFromReplayedReservations(t *testing.T) {
 }
 
 func TestModelReservesNoRoundForTwoLogs(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	memberCounts := []int{4}
 	if *hasLargeModels {
@@ -322,6 +324,7 @@ func TestModelReservesNoRoundForTwoLogs(t *testing.T) {
 }
 
 func TestModelFindsSharedRoundWithoutEachRule(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, mutation := range []string{mutationNoRivalRound, mutationNoRivalBallot, mutationVolatileBallots, mutationNoEarlierRounds, mutationFurtherFaultyPeer} {
 		for _, isAtRisk := range []bool{false, true} {

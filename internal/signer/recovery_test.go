@@ -12,9 +12,11 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/signertest"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestRecordTornAtEveryByteStartsUnaided(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		lastRound      uint64
 		attachmentSize int
@@ -98,6 +100,7 @@ func TestLostStateLastsUntilHorizonOrAcceptedRisk(t *testing.T) {
 }
 
 func TestInterruptedRepairKeepsItsVerdict(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	initial := f.getContents()[0]
 	old := f.signRounds(1, 5).getContents()[0]
@@ -173,6 +176,7 @@ func TestRefuseIncompatibleLog(t *testing.T) {
 // TestRandomFaultsForgetNoStatement interleaves requests with power losses,
 // process kills and restored backups of one copy, none of which may lose the log.
 func TestRandomFaultsForgetNoStatement(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(25) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			random, f := rand.New(rand.NewPCG(seed, 1)), newFixture(t)

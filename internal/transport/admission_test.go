@@ -9,10 +9,12 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
 func TestKeepOffenderOutUntilItsPenaltyEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, delivery := range []wire.Delivery{wire.DeliveryStream, wire.DeliveryDatagram} {
 		var now atomic.Int64

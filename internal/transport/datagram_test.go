@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -145,6 +146,7 @@ func TestRejectDatagramOfEarlierLinkOrOtherPeer(t *testing.T) {
 }
 
 func TestSendDatagramsToPeerAtUnlistedAddress(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for movedID := range PeerID(2) {
 		configs := createConfigs(t, 2)
@@ -170,6 +172,7 @@ func TestSendDatagramsOverIPv6(t *testing.T) {
 }
 
 func TestUseStreamsIfUDPPortIsTaken(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	configs := createConfigs(t, 2)
 	occupant, err := net.ListenPacket("udp", configs[0].Listener.Addr().String())
@@ -185,6 +188,7 @@ func TestUseStreamsIfUDPPortIsTaken(t *testing.T) {
 }
 
 func TestIdleLinkSendsNoProbes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for index, node := range startDatagramNodes(t, createConfigs(t, 2)) {
 		l, idleSince := node.getLinks(PeerID(1 - index))[0], time.Now()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -38,6 +39,7 @@ func waitForAcknowledgements(t *testing.T, nodes []*testNode) {
 }
 
 func TestFollowFirewallThatBlocksUDPLater(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var sockets []syscall.RawConn
 	configs := createConfigs(t, 2)
@@ -118,6 +120,7 @@ func TestSteerDatagramsByToken(t *testing.T) {
 }
 
 func TestRelinkAfterPartitionClosesBusyLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, dialPartitioned := range map[string]func(context.Context, Peer) (net.Conn, error){"drop": dialUnreachable, "reject": refuseDial} {
 		t.Run(name, func(t *testing.T) {
@@ -158,6 +161,7 @@ func TestUnreachableProcessIsReportedForLimitedTime(t *testing.T) {
 
 // The connection loses every packet while the peer's host stays reachable, as in an MTU black hole.
 func TestLeaveRepairOfReachableLinkToTCP(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	nodes := startLinkedNodes(t, createConfigs(t, 3))
 	waitForAcknowledgements(t, nodes)
@@ -173,6 +177,7 @@ func TestLeaveRepairOfReachableLinkToTCP(t *testing.T) {
 }
 
 func TestIdleLinkSurvivesLostKeepAliveProbe(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	nodes := startLinkedNodes(t, createConfigs(t, 2))
 	sender, receiver := nodes[0].getLinks(1)[0], nodes[1].getLinks(0)[0]
@@ -185,6 +190,7 @@ func TestIdleLinkSurvivesLostKeepAliveProbe(t *testing.T) {
 }
 
 func TestKeepLinksOfPausedPeersWithinMemoryLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const keptCount = maxUnreadSize / MaxSyncFrameSize
 	center, leaves, peerIDs := startStar(t, keptCount+4, nil)

@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestRefuseNonMember(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	setTLSIdentity := func(t *testing.T, node *testNode, keyLabel any, networkID [32]byte) {
 		other, err := newIdentity(deriveKey(keyLabel), networkID)
 		require.NoError(t, err)

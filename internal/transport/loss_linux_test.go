@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // startLossyDialer starts two nodes, of which the returned one dials. Its first lossyCount connections lose every packet that
@@ -38,6 +39,7 @@ func startLossyDialer(t *testing.T, lossyCount int, dialLater func(context.Conte
 }
 
 func TestLinkBeforeStalledHandshakesTimeOut(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	dialer, sockets := startLossyDialer(t, 3, dialTCP)
 	dialer.waitForProcessCount(t, 0, 1)
@@ -57,6 +59,7 @@ func TestStalledHandshakeCanStillYieldLink(t *testing.T) {
 }
 
 func TestRetransmissionBackoffIsBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	listener := listenOnLoopback(t)
 	connection, err := dialTCP(t.Context(), Peer{Address: listener.Addr().String()})
@@ -83,6 +86,7 @@ func TestRetransmissionBackoffIsBounded(t *testing.T) {
 }
 
 func TestPathThatDropsLargeDatagramsCountsAsBlocked(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const maxPassingSize = 128
 	program := []unix.SockFilter{

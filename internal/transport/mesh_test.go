@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestDeliverFramesUpToLaneLimits(t *testing.T) {
@@ -228,6 +230,7 @@ func TestSendVotingBeforeSyncBeforeEvidence(t *testing.T) {
 }
 
 func TestThrottleFloodingPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, payloadSize := range map[string]int{"frames": 1, "bytes": MaxVotingFrameSize} {
 		t.Run(name, func(t *testing.T) {
 			startTime := time.Now()
@@ -248,6 +251,7 @@ func TestThrottleFloodingPeer(t *testing.T) {
 }
 
 func TestPaceBulkLanesBelowReceiveBudget(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	configs := createConfigs(t, 2)
 	configs[0].Period, configs[1].Period = 50*time.Millisecond, 50*time.Millisecond
 	nodes := startLinkedNodes(t, configs)
@@ -267,6 +271,7 @@ func TestCloseLinkOnOversizedFrame(t *testing.T) {
 }
 
 func TestLinkDespiteUnreachablePeers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	configs := createConfigs(t, 3*maxConcurrentDials)
 	configs[0].RedialsPerSecond = 40
 	var isHealed atomic.Bool

@@ -14,6 +14,7 @@ import (
 
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -32,6 +33,7 @@ func TestAnswerQueryOfOwnNetworkOnly(t *testing.T) {
 }
 
 func TestRenewLinkUnderNewKeyWithoutOutage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	configs := createConfigs(t, 2)
 	nodes := startLinkedNodes(t, configs)
 	newKey, newEntry := deriveKey("rotated"), configs[0].Peers[1]
@@ -99,6 +101,7 @@ func TestServeQueriesWithoutMesh(t *testing.T) {
 }
 
 func TestQueryTimeoutExcludesNameResolution(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	original := net.DefaultResolver
 	t.Cleanup(func() { net.DefaultResolver = original })
 	// The resolver takes this long to give up on its first name server.

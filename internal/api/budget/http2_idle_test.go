@@ -11,9 +11,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestIdleTimeoutClosesOnlyIdleConnections(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const idleTimeout, body, frameSettings, frameGoAway = 500 * time.Millisecond, "response body", 4, 7
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

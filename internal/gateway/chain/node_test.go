@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 const handoverBatch = 8
@@ -54,6 +55,7 @@ func TestWatchOfRestartedLeaverStartsAtHandover(t *testing.T) {
 }
 
 func TestWatchReportsRemovalThatNodeDoesNotStream(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodeClient := startLeaverNode(t)
 	// The node lists its handover only once the watch has begun.
 	var isWatching atomic.Bool
@@ -88,7 +90,10 @@ func startStalledNode(t *testing.T) *client.Client {
 	return nodeClient
 }
 
-func TestWatchInStallStartsAtLastBatch(t *testing.T) { requireFirstWatched(t, startStalledNode(t), 3) }
+func TestWatchInStallStartsAtLastBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	requireFirstWatched(t, startStalledNode(t), 3)
+}
 
 func TestFreshBatchRaisesWaitAfterTimeout(t *testing.T) {
 	nodeClient := startStalledNode(t)

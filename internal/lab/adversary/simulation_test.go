@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/lab/sim"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // maxSeedCount bounds the search for a run in which a behaviour has its opportunity.
@@ -27,6 +28,7 @@ func buildScenario(seed uint64, behaviours ...string) sim.Scenario {
 }
 
 func TestEachBehaviourOccursAndBreaksNoPromise(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, name := range adversary.ListBehaviours() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -46,6 +48,7 @@ func TestEachBehaviourOccursAndBreaksNoPromise(t *testing.T) {
 }
 
 func TestMixMasksNoBehaviour(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	missing := make(map[string]bool)
 	for _, name := range adversary.ListBehaviours() {
@@ -64,6 +67,7 @@ func TestMixMasksNoBehaviour(t *testing.T) {
 }
 
 func TestMixIsDeterministicOnRealKeys(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	scenario := sim.NewHealthyScenario(1, 4)
 	scenario.LiarCount, scenario.Behaviours, scenario.IsRealCryptography = 1, []string{adversary.All}, true

@@ -9,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // addEntries has each honest member post two entries for each batch.
@@ -68,6 +69,7 @@ func resumeApplication(lastOwnBatch uint64) func(*fixture) {
 var entryPromises = []string{"identical_entry_streams", "stream_follows_seals", "entries_once_in_order", "acknowledged_entries_final", "entry_proofs"}
 
 func TestFindExactlyThePlantedEntryViolation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		plantViolation func(*fixture)

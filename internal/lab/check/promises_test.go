@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // mutation changes the valid run. expected lists exactly the promises that must then fail.
@@ -320,6 +321,7 @@ var mutations = []mutation{
 }
 
 func TestFindExactlyThePlantedViolation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, test := range mutations {
 		t.Run(test.name, func(t *testing.T) {

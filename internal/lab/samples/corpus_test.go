@@ -8,9 +8,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	content, err := os.ReadFile("../../protocol/testdata/invalid-points.json")
 	require.NoError(t, err)
 	var points InvalidPoints

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -91,6 +92,7 @@ func TestOracleTimesCommitVotesOfOnlyCollector(t *testing.T) {
 
 // Member 28 is the only member of its group, and its commit latencies justify its allowance of 199 ms.
 func TestSeedWithOnlyCollectorPasses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	_, err := New(selection{hasMemberChanges: true}.generateScenario(502091)).Run()
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -41,6 +42,7 @@ func holdMessage(s *Simulation, deliveryTime time.Duration, from, to protocol.Me
 // A run of lying coordinators postpones reading the commit votes, so that batch n ends 720 ms after it opens, and n+1
 // as n+2 opens. Anchors for n+2 that preceded the tickets would let the coordinator choose the leader.
 func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	readDelays := map[uint64]time.Duration{2: 1218 * time.Millisecond, 3: 1490 * time.Millisecond}
 	for trial := range uint64(6) {
 		t.Run(fmt.Sprint(trial), func(t *testing.T) {
@@ -86,6 +88,7 @@ func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
 // A member set's first election opens with its handover, which a run of lying coordinators can certify as the next slot starts.
 // Only the ticket hold then keeps the anchors behind the announcements.
 func TestLateHandoverDoesNotLetCoordinatorChooseLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const handoverCount = 60
 	scenario := newLyingScenario(1, selectScale(16, 100))
@@ -146,6 +149,7 @@ func TestProvedLiarsAreConvictedUnderLyingCoordinators(t *testing.T) {
 }
 
 func TestChangesPassUnderCensoringCoordinator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, buildRequests := range map[string]func(*Simulation, *member) *wire.SetRequests{
 		"rotation": (*Simulation).signRotation,
 		"removal": func(s *Simulation, _ *member) *wire.SetRequests {
@@ -167,6 +171,7 @@ func TestChangesPassUnderCensoringCoordinator(t *testing.T) {
 
 // Every honest vote is needed, every member has to audit, and the proposals of one period are lost.
 func TestForcedAuditsDoNotStallBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, roundTripMillis := range []int{80, 110, 140} {
 		t.Run(fmt.Sprint(roundTripMillis), func(t *testing.T) {
 			t.Parallel()
@@ -225,6 +230,7 @@ func TestInvalidSharesDoNotOccupyTheVotingLoop(t *testing.T) {
 }
 
 func TestCovertLiarsLeadNoMoreThanTheirShare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const epochCount, maxLeaderShare, maxCoordinatorShare = 200, 0.35, 0.5
 	scenario := newLyingScenario(*firstSeed, selectScale(10, 100))
@@ -253,6 +259,7 @@ func TestCovertLiarsLeadNoMoreThanTheirShare(t *testing.T) {
 
 // Each attack costs at most a second for each lying coordinator, on a network with both kinds of loss.
 func TestLyingCoordinatorCostsAtMostOneSecond(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, behaviour := range adversary.ListTimedBehaviours() {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
@@ -273,6 +280,7 @@ func TestLyingCoordinatorCostsAtMostOneSecond(t *testing.T) {
 
 // If the proposal took another round trip, the far region's complaints and the liars' would fail the round.
 func TestBurstThatTakesTheProposalCostsNoRoundTrip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const retransmissionInterval = 20 * time.Millisecond
 	for seed := range uint64(3) {
@@ -292,6 +300,7 @@ func TestBurstThatTakesTheProposalCostsNoRoundTrip(t *testing.T) {
 
 // Byzantine members show their tickets only to one distant member, whose first anchors are lost.
 func TestLostAnchorCausesNoAudit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	_, auditCount := measureAuditsAfterLostAnchors(t, false)
 	require.Zero(t, auditCount)
@@ -299,6 +308,7 @@ func TestLostAnchorCausesNoAudit(t *testing.T) {
 
 // The coordinator cannot learn such a ticket, so the member must audit. It does that alone, and before the slot starts.
 func TestLossOfEveryAnchorCopyCostsOneAudit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	lostCount, auditCount := measureAuditsAfterLostAnchors(t, true)
 	require.Equal(t, lostCount, auditCount)
@@ -372,6 +382,7 @@ func TestMaskedEquivocationIsProved(t *testing.T) {
 
 // Each liar sends two members two invalid votes, and later one conflicting vote each.
 func TestOffendersAreProvedWithinTenSeconds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startAttackedCluster(t, 0, func(scenario *Scenario) {
 		scenario.MemberCount, scenario.LiarCount, scenario.AreProofsShared = selectScale(181, 300), selectScale(60, 99), true

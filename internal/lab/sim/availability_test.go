@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 var gatewaySeedCount = flag.Uint64("gateway-seeds", 12, "number of seeds of TestGatewaySeeds")
@@ -34,6 +35,7 @@ func listOutcomes(s *Simulation, firstBatch uint64) (sealed, void []*protocol.He
 
 // The oracle counts the honest storers of each recorded digest, and fails if an honest member becomes an offender.
 func TestUnavailableSealIsNeverRecorded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, behaviour := range append(adversary.ListAvailabilityBehaviours(), "conflicting_seals", "selective_seals", "forged_audit") {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
@@ -119,6 +121,7 @@ func TestChangeEnablesAvailabilityFromItsFirstBatch(t *testing.T) {
 
 // Even seeds add member changes to the faults.
 func TestGatewaySeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*gatewaySeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -8,10 +8,12 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
 func TestCoordinatorCannotEvadeOffersThroughItsLinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, reportLink := range map[string]func(*consensus.Engine, consensus.Instant, protocol.MemberID){
 		"renews_links": func(engine *consensus.Engine, now consensus.Instant, id protocol.MemberID) {
 			engine.HandleLinkState(now, id, 1)

@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -36,6 +37,7 @@ func measureGapOfBareQuorumWithWrongClock(t *testing.T, offset time.Duration) ti
 }
 
 func TestBareQuorumWithOneWrongClockCertifiesBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, offset := range []time.Duration{1800 * time.Millisecond, -1800 * time.Millisecond, -2200 * time.Millisecond} {
 		require.Less(t, measureGapOfBareQuorumWithWrongClock(t, offset), 30*time.Second, "offset=%s", offset)

@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -93,6 +94,7 @@ func TestBareQuorumRestartsBeforeFirstVoteAfterReplacement(t *testing.T) {
 
 // Queries keep the members in contact between two rounds, but only a pause shows in the clock.
 func TestLongPeriodNeedsRecoveryOnlyAfterPause(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	scenario := NewHealthyScenario(1, 31)
 	setPeriod(&scenario.Parameters, 120_000)
 	s := New(scenario)

@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -89,6 +90,7 @@ func TestHealthyClusterCertifiesEverySlot(t *testing.T) {
 }
 
 func TestQuorumOf300DecidesProgress(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	s := startHealthyCluster(t, 1, 300)
 	requireBatchInEverySlot(t, s, 2)
 	s.getCoordinator().killProcesses(false)
@@ -108,6 +110,7 @@ func TestQuorumOf300DecidesProgress(t *testing.T) {
 }
 
 func TestSecondProcessNeverVotes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(40) {
 		s := startHealthyCluster(t, seed, 7)
 		coordinator := s.getCoordinator()
@@ -184,6 +187,7 @@ func TestLostLogSignsOnlyAboveEarlierRounds(t *testing.T) {
 }
 
 func TestSeedDeterminesDigest(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	digests := make(map[protocol.Hash]bool)
 	for seed := range uint64(12) {
 		expected, err := New(GenerateScenario(seed, 0)).Run()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // newDistantScenario has members that are all roundTripMillis apart, as their parameters declare.
@@ -43,6 +44,7 @@ func TestChainedAnchorsFitBatchInThreeTrips(t *testing.T) {
 
 // The liars end their batches as late as they can, and then try to choose the leader. Every honest clock may be 50 ms wrong.
 func TestLowestTicketWinsAtWorldwideRoundTrip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, leadMillis := range []uint32{0, 400} {
 		t.Run(fmt.Sprint(leadMillis), func(t *testing.T) {
 			t.Parallel()

@@ -9,12 +9,14 @@ import (
 
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 var earlySealSeedCount = flag.Uint64("early-seal-seeds", 8, "number of seeds of TestEarlySealSeeds")
 
 // The oracle checks each prepared header's parent_seal, and that its child repeats it.
 func TestEarlySealIsAuthenticAndFinal(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, behaviour := range append(adversary.ListParentSealBehaviours(), "voided_seal", "conflicting_seals") {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
@@ -36,6 +38,7 @@ func TestEarlySealIsAuthenticAndFinal(t *testing.T) {
 
 // Even seeds add member changes to the faults.
 func TestEarlySealSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*earlySealSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
 func TestEveryEquivocationInAPartitionIsProvedAndConvicted(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, behaviour := range []string{
 		"many_conflicting_votes", "single_conflict", "conflict_with_aggregate", "conflict_with_late_vote", "single_commit_and_skip", "single_double_proposal",
 	} {
@@ -80,6 +82,7 @@ func measureEquivocatorLinks(t *testing.T, seed uint64) (s *Simulation, linkCoun
 }
 
 func TestProvedEquivocatorsLoseMostLinksAndStillFollowTheChain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s, linkCounts := measureEquivocatorLinks(t, 1)
 	scenario, totalLinkCount := s.scenario, 0

@@ -7,10 +7,12 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // A proof that reaches some members just before its member set expires is refused by the others forever.
 func TestExpiredProofFailsNoRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// A day has 720 batches.
 	scenario := NewHealthyScenario(1, 10)

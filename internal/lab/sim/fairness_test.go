@@ -15,11 +15,13 @@ import (
 
 	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 const maxLiarShare = 0.34
 
 func TestWithholdingLiarsLeadNoMoreThanTheirShare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const runCount = 5
 	memberCount, batchCount := selectScale(10, 100), selectScale[uint64](400, 20_000)
@@ -121,6 +123,7 @@ func (election *electionModel) chooseWinner(header *protocol.Header, remainingCo
 // The liars pick the best next seed for themselves. They are stronger than real
 // ones: they know the honest tickets of the last batches of the mix in advance.
 func TestSeedGrindingLiarsLeadNoMoreThanTheirShare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const lookaheadCount, batchCount = 3, 102_400
 	parameters := protocol.GetDefaultParameters()

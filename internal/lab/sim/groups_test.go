@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -81,6 +82,7 @@ func countFallbackVotes(t *testing.T, seed uint64, names string) int {
 }
 
 func TestOneHonestCollectorServesItsGroup(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, names := range []string{"silence", "forged_forwarding,withheld_votes", "altered_forwarding,withheld_votes", "invalid_shares", "cancelling_shares"} {
 		t.Run(names, func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +93,7 @@ func TestOneHonestCollectorServesItsGroup(t *testing.T) {
 
 // About one run in twelve has such a slot.
 func TestKnownIssueSelectiveCollectorsCauseDirectVotes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const maxSeed = 60
 	isReproduced := false
@@ -101,6 +104,7 @@ func TestKnownIssueSelectiveCollectorsCauseDirectVotes(t *testing.T) {
 }
 
 func TestCoordinatorServesEveryoneIfAllCollectorsLie(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, name := range []string{"silence", "silent_collector", "selective_collector", "forged_forwarding", "altered_forwarding"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -113,6 +117,7 @@ func TestCoordinatorServesEveryoneIfAllCollectorsLie(t *testing.T) {
 }
 
 func TestDoubleVotesAreProvedIfAllCollectorsLie(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	scenario := newGroupedScenario(3)
 	scenario.AreProofsShared = true
@@ -179,6 +184,7 @@ func TestMisstatedSitesCostNoSlot(t *testing.T) {
 
 // The member count is the smallest of 3f+1 at which anchors go through the collectors.
 func TestAnchorsReachCoordinatorPastLyingCollectors(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	scenario := newGroupedScenario(6)
 	scenario.MemberCount = 385
@@ -203,6 +209,7 @@ func TestAnchorsReachCoordinatorPastLyingCollectors(t *testing.T) {
 
 // Starting this many members is most of the cost, so the steps share one simulation.
 func TestLargeSetBoundsFramesOfSingleNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	scenario := newGroupedScenario(8)
 	scenario.MemberCount = 385
@@ -272,6 +279,7 @@ func TestLargeSetBoundsFramesOfSingleNodes(t *testing.T) {
 }
 
 func TestGroupedSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range selectScale[uint64](8, 400) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -89,6 +90,7 @@ func (partition *gradualPartition) measureHeal(t *testing.T, observed []*member)
 }
 
 func TestRoundsResumeAsLinksAreRestored(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	memberCount := selectScale(90, 300)
 	for _, test := range []struct {
 		name     string

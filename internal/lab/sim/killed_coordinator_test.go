@@ -9,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // startDistantCluster returns four members at a round trip of 220 ms.
@@ -43,6 +44,7 @@ func countMissedSlotsSince(t *testing.T, s *Simulation, first *protocol.Header) 
 }
 
 func TestKilledCoordinatorCostsNoSlotAtLongRoundTrip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 10 * time.Millisecond {
 		for _, maxSyncDelay := range []time.Duration{25 * time.Millisecond, 40 * time.Millisecond} {

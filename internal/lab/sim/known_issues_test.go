@@ -11,10 +11,12 @@ import (
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
 func TestKnownIssueFaultyCoordinatorsDeferMemberChange(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const memberCount, epochLength = 22, 84
 	isNamed := func(faultyCount uint64) bool {

@@ -9,9 +9,11 @@ import (
 
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func TestKnownIssueSitesWithoutHonestCollectorAreLate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// 3f+1 with f=36, which covers the collectors of six groups.
 	const memberCount, slotCount = 109, 16
@@ -29,6 +31,7 @@ func TestKnownIssueSitesWithoutHonestCollectorAreLate(t *testing.T) {
 }
 
 func TestKnownIssueThreeLyingCoordinatorsMakeSlotLate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	isAnySlotLate := func(lyingCount int) bool {
 		return slices.ContainsFunc([]string{"withheld_commit", "late_proposal", "steps_at_deadlines"}, func(behaviour string) bool {
@@ -81,6 +84,7 @@ func TestOutagesDoNotStretchTimeoutOfPausedCoordinator(t *testing.T) {
 }
 
 func TestKnownIssueStealMakesSlotsLateWithSilentThird(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	measureServedShare := func(stealShare float64) float64 {
 		selected := paceCase{behaviour: "silence", packetLossRate: 0.01, burstRate: 0.005}

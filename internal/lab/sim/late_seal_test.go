@@ -10,12 +10,14 @@ import (
 
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
 // The commit votes of one batch arrive late, as under a run of lying coordinators, so the next two batches are due at once.
 // The leader, which seals sealDelay after its certificate, must not get a void batch.
 func TestLateCertificateDoesNotVoidPromptSeal(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for delay := 500 * time.Millisecond; delay < 1500*time.Millisecond; delay += 60 * time.Millisecond {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -29,11 +30,13 @@ func measureCoordinatorFault(t *testing.T, inject func(*member)) (maxMissedSlotC
 }
 
 func TestKilledCoordinatorCostsNoSlot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	require.Zero(t, measureCoordinatorFault(t, func(m *member) { m.killProcesses(false) }))
 }
 
 func TestPausedCoordinatorCostsAtMostOneSlot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	missedSlotCount := measureCoordinatorFault(t, func(m *member) { m.processes[0].pausedUntil = m.simulation.now + 30*time.Second })
 	t.Logf("missedSlotCount=%d", missedSlotCount)
@@ -61,6 +64,7 @@ func TestRollingRestartCostsNoSlot(t *testing.T) {
 }
 
 func TestMembersAreCurrentSoonAfterLongPartition(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, sideCount := range map[string]int{"minority": getClusterSize() / 4, "no_quorum": getClusterSize() / 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -90,6 +94,7 @@ func startMemberWithEmptyDisk(t *testing.T, memberCount int) (*Simulation, *memb
 }
 
 func TestKnownIssueEmptyDiskWaitsOverFiveSecondsInLargeSet(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s, target := startMemberWithEmptyDisk(t, 90)
 	isVoting := func() bool { return target.isVotingAt(s.oracle.getCommittedCount()) }
@@ -116,6 +121,7 @@ func TestMemberWithEmptyDiskVotesWithinFiveSeconds(t *testing.T) {
 // (2/3)(1/3)^runLength. The misses of each such start, weighted, give the share
 // over all epochs, provided that no misses occur later in the epoch.
 func TestLiarsCostAtMostOnePairInAThousand(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const maxRunLength, startSlotCount, laterSlotCount = 6, 24, 8
 	mixes := []string{adversary.All, "silence", "delayed_certificates", "endless_repeats"}
 	for name, conditions := range map[string]Conditions{"local_area": localArea, "wide_area": wideArea} {
@@ -143,6 +149,7 @@ func TestLiarsCostAtMostOnePairInAThousand(t *testing.T) {
 // So each of them may cost one slot there, no other slot may be missed, and 99.9% of the pairs are served.
 // TestLiarsCostAtMostOnePairInAThousand bounds the expected share.
 func TestLongRunWithLiarsServesEverySlot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, conditions := range map[string]Conditions{"local_area": localArea, "wide_area": wideArea} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

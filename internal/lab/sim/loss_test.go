@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -124,6 +125,7 @@ func TestLostStampRootOfCarrierCausesNoAudit(t *testing.T) {
 
 // All members but one request the audit of every proposal. The remaining one asks last, and only once.
 func TestAuditResponsesAreBoundedAndFavourRareRequesters(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startHealthyCluster(t, 1, 202)
 	coordinator := s.getCoordinator().processes[0]

@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -86,6 +87,7 @@ func TestHandoverFailsNoRoundWhenMembersHoldDifferentRequests(t *testing.T) {
 }
 
 func TestLiarsThatRotateConstantlyCannotBlockTheirRemoval(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(10) {
 		s := startChangingCluster(t, seed, 3, "silence")
 		liars, honest := s.listMembers(func(m *member) bool { return m.isLiar }), s.listMembers((*member).isHonest)
@@ -133,6 +135,7 @@ func TestRepeatedHandoverRestartsRoundsAfterItsProposal(t *testing.T) {
 }
 
 func TestPowerLossEverywhereAroundHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for step := range 24 {
 		s := startChangingCluster(t, uint64(step), 0)
 		runUntilBeforeHandover(t, s)
@@ -198,6 +201,7 @@ func TestChangeWaitsUntilItsJoinerRuns(t *testing.T) {
 }
 
 func TestCoordinatorCannotKeepRequestOutOfItsEpoch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const epochLength = 160
 	for name, isRotating := range map[string]bool{"names no set": false, "names its own rotation": true} {
 		t.Run(name, func(t *testing.T) {

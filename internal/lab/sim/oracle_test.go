@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -98,6 +99,7 @@ var plantedViolations = []struct {
 }
 
 func TestOracleCatchesPlantedViolation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, planted := range plantedViolations {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -134,6 +135,7 @@ func runOverloadCases(t *testing.T, isSelected func(overloadCase) bool, test fun
 }
 
 func TestOverloadCostsOnlyItsShare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runOverloadCases(t, func(c overloadCase) bool {
 		return !c.missesGoodputLimit() && !c.missesFrameLimit()
@@ -152,6 +154,7 @@ func (c overloadCase) getKnownMinGoodputShare() float64 {
 
 // A third of the seeds of this case have no batch, so only the best one can have a floor.
 func TestLowestPacketCapWithSilentThirdLeavesBatchesForSomeSeed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const seedCount, minShare = 8, 0.1
 	c := overloadCase{isPacketCap: true, hasSilentThird: true, capacityPercent: 30}
@@ -165,6 +168,7 @@ func TestLowestPacketCapWithSilentThirdLeavesBatchesForSomeSeed(t *testing.T) {
 
 // Each case misses the limit with some seeds, and keeps the others.
 func TestKnownIssueOverloadWithSilentThirdCostsMoreThanItsShare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const knownMinMeanShare = 0.45
 	var mutex sync.Mutex
@@ -185,6 +189,7 @@ func TestKnownIssueOverloadWithSilentThirdCostsMoreThanItsShare(t *testing.T) {
 }
 
 func TestKnownIssueSlightOverloadMultipliesFrames(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const knownMaxFrameRatio = 2.0
 	var isReproduced atomic.Bool

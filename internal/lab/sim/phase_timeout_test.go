@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 const slowSlotCount = 40
@@ -34,6 +35,7 @@ func measureSlowCluster(t *testing.T, seed uint64, conditions slowConditions, le
 
 // Each slowdown takes a round beyond four declared phase timeouts, and some beyond a period.
 func TestSlownessThatAllMembersMeasureDeposesNoCoordinator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		slowConditions
@@ -58,6 +60,7 @@ func TestSlownessThatAllMembersMeasureDeposesNoCoordinator(t *testing.T) {
 
 // Each seed once had a repeat just before the commit certificate, which split the votes of the next round.
 func TestAbruptlyTripledRoundTripsCostNoSlot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	selected := paceCase{behaviour: "silence", packetLossRate: 0.01, burstRate: 0.005, roundTripFactor: 3}
 	for _, seed := range []uint64{10, 14, 18, 33, 47} {
@@ -79,6 +82,7 @@ func TestKnownIssueAbruptlyQuadrupledRoundTripsCostSlots(t *testing.T) {
 }
 
 func TestSixfoldRoundTripsLeaveHalfOfBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
 		for seed := uint64(1); seed <= 3; seed++ {
 			require.GreaterOrEqual(t, measureSlowCluster(t, seed, slowConditions{6, 2, 1}, leadMillis).batchCount, slowSlotCount/2, "seed=%d", seed)

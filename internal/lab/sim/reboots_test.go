@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 func rebootMember(m *member) {
@@ -36,6 +37,7 @@ func runUntilVoting(s *Simulation, targets []*member, batch uint64, timeout time
 // Each timeout is the simulated time that skip votes alone take (journal/decisions/abstentions.md).
 // With 300 members, a stall after reboots also lasts until abstentions have ended the reserved rounds.
 func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	pauseMember := func(m *member) {
 		p := m.processes[0]
 		p.pausedAt, p.pausedUntil = m.simulation.now, m.simulation.now+30*time.Second
@@ -80,6 +82,7 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 
 // Expected failure: the members miss the times that skip votes alone take. If all reboot, that needs 300 members.
 func TestKnownIssueReservedRoundsDelayRebootedMembers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		memberCount, rebootCount int

@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -129,6 +130,7 @@ func (s brokenRoute) forgeRenewals(relay, requester *member) {
 
 // Expected failure: the honest relays pass the liars' renewals on unverified, which uses up their budgets at the first end.
 func TestKnownIssueManyLiarsFloodRelays(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	countMissedSlots := func(isFlooded bool) uint64 {
 		s := breakRouteInBareQuorum(t, 31, false)
@@ -156,6 +158,7 @@ func TestKnownIssueRestartStallsBareQuorumWithBrokenRoute(t *testing.T) {
 
 // The members outside the quorum keep their links, and send nothing. The ends lack their reservations too, and so name them to the relays.
 func TestSilentMembersStarveNoRelay(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := breakRouteBesideSilentMembers(t, 61, func(brokenRoute, protocol.MemberID) bool { return true })
 	require.Zero(t, s.countMissedSlots(t, 60), s.describeMembers())
@@ -163,6 +166,7 @@ func TestSilentMembersStarveNoRelay(t *testing.T) {
 
 // The liars reserve rounds for the relays, which then cannot tell them from the other end.
 func TestSelectiveLiarsStarveNoRelay(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := breakRouteBesideSilentMembers(t, 61, func(route brokenRoute, to protocol.MemberID) bool {
 		return to == route.ends[0].id || to == route.ends[1].id
@@ -191,6 +195,7 @@ func splitIntoSites(s *Simulation, runningCount, groupSize int, areLinksClosed b
 }
 
 func TestRelaysBridgeBrokenRouteBetweenSites(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, layout := range []struct{ memberCount, runningCount, groupSize int }{{16, 11, 5}, {31, 21, 9}, {31, 31, 14}, {61, 41, 18}} {
 		s := breakRouteBetweenSites(t, layout.memberCount, layout.runningCount, layout.groupSize, layout.runningCount < layout.memberCount)
@@ -220,12 +225,14 @@ func TestRelayPassesOnNoFloodOfRenewals(t *testing.T) {
 
 // Expected failure: each member needs all 39 reservations of the other site, through three relays. TestRelaysBridgeBrokenRouteBetweenSites is the control.
 func TestKnownIssueBrokenRouteBetweenLargeSitesStallsBareQuorum(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	knownissue.RequireReproduced(t, breakRouteBetweenSites(t, 121, 81, 39, false).countMissedSlots(t, 10) > 0)
 }
 
 // Expected failure: only three of the coordinators that an epoch can begin with reach a quorum.
 func TestKnownIssueEpochChangeStallsBareQuorumBetweenSites(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	measureGap := func(epochLength uint32) time.Duration {
 		scenario := NewHealthyScenario(1, 31)

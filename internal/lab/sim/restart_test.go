@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -70,6 +71,7 @@ func TestSecondProcessHaltsAtEveryPeriod(t *testing.T) {
 }
 
 func TestPausedMemberRejoinsDespiteFalseClaims(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, behaviour := range []string{"overstated_progress", "understated_recovery_replies", "forged_chains", "silence"} {
 		s := startCluster(t, newLyingScenario(1, getClusterSize()))

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // startWithRestartedWitness returns 60 members in three regions, of which the first downCount have long been without power.
@@ -29,12 +31,14 @@ func startWithRestartedWitness(t *testing.T, downCount, runningCount int) *Simul
 
 // The quorum is 40. Abstentions end the 10 reserved rounds without timeouts, which would take 2 s each.
 func TestRebootedMembersResumeBesideRestartedWitness(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	requireNewBatches(t, startWithRestartedWitness(t, 2, 41), 2, 6*time.Second)
 }
 
 // In each reserved round, the recovered member skips only after the votes of all others have reached it.
 func TestRecoveredMemberResumesBesideRestartedWitness(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startWithRestartedWitness(t, 1, 40)
 	s.members[0].acceptRisk()

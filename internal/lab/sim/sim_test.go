@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 var (
@@ -86,6 +87,7 @@ func (selected selection) generateScenario(seed uint64) Scenario {
 
 // runSeeds runs the generated scenarios in parallel, and starts no more after a failure if -failfast is set.
 func runSeeds(t *testing.T, firstSeed, seedCount uint64, selected selection) {
+	slowtest.SkipIfShort(t)
 	var (
 		workers       errgroup.Group
 		mutex         sync.Mutex

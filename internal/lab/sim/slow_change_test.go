@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // Every first attempt fails, so the coordinator that has offered a set is never the one that certifies a batch.
 func TestMemberSetChangesWhileEveryBatchNeedsRetries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, delay := range []time.Duration{200 * time.Millisecond, time.Second} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // measureGapsWithSlowMember stops members at offset in a slot, until the quorum needs one whose syncs take syncDelay.
@@ -31,6 +33,7 @@ func measureGapsWithSlowMember(t *testing.T, scenario Scenario, syncDelay, offse
 
 // A batch needs two of the slow member's writes. The others measure them only through failed rounds.
 func TestSlowDiskThatQuorumAbruptlyNeedsCostsTimeInProportion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const maxGapWriteCount, meanGapWriteCount = 16, 6
 	for name, buildScenario := range map[string]func(uint64, int) Scenario{"one site": NewHealthyScenario, "regions": NewRegionalScenario} {
 		for _, memberCount := range []int{4, 7} {

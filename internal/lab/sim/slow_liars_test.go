@@ -7,12 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
 // The liars vote first while everyone is asked. Otherwise they spread their votes over the second
 // hedge delay, and two withhold their commit votes, which a reserve that has skipped cannot replace.
 func TestSpreadVotesCannotPostponeTheHedgeUntilReservesSkip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const memberCount = 61
 	liarCount := protocol.MemberID(protocol.ComputeFaultLimit(memberCount))
@@ -52,6 +54,7 @@ func TestSpreadVotesCannotPostponeTheHedgeUntilReservesSkip(t *testing.T) {
 
 // The coordinator delivers to its targets either the commit certificate after they have fetched it, or only the prepare certificate.
 func TestWithholdingCoordinatorCannotSuppressSubscriptions(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, hasLateCopy := range []bool{true, false} {
 		s := startHealthyCluster(t, 1, 30)

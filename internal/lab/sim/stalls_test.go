@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -79,6 +80,7 @@ func TestRoundEndsAfterClocksSteppedBackDuringIt(t *testing.T) {
 
 // No proposal arrives, so no repeat shortens the run of skip certificates.
 func TestBatchesResumeAfterRestartInLongStall(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startHealthyCluster(t, 1, 4)
 	s.members[3].killProcesses(false)
@@ -136,6 +138,7 @@ func TestStallNamesItsTrueReason(t *testing.T) {
 }
 
 func TestSilentThirdCostsNoSlot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, restartCount := range map[string]int{"after_restarts": 4, "without_restarts": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -160,6 +163,7 @@ func TestSilentThirdCostsNoSlot(t *testing.T) {
 }
 
 func TestLiarsThatServeFewMembersCauseNoLongWait(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := uint64(4); seed < selectScale[uint64](6, 12); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { requireNoLongWait(t, seed) })
 	}
@@ -217,6 +221,7 @@ func requireNoLongWait(t *testing.T, seed uint64) {
 }
 
 func TestMembersAreCurrentSoonAfterClocksReturn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		s := startInRegions(t, seed, func(scenario *Scenario) { scenario.Behaviours = []string{"silence"} }, 1, 110, 110)
@@ -232,6 +237,7 @@ func TestMembersAreCurrentSoonAfterClocksReturn(t *testing.T) {
 
 // The time bound is sized as docs/concepts/how-it-works.md says.
 func TestEverySlotGetsBatchAtLongRoundTrip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for roundTripMillis, maxErrorMillis := range map[int]uint32{160: 320, 220: 440} {
 		t.Run(fmt.Sprint(roundTripMillis), func(t *testing.T) {
 			t.Parallel()
@@ -244,6 +250,7 @@ func TestEverySlotGetsBatchAtLongRoundTrip(t *testing.T) {
 }
 
 func TestParameterChangePassesWhileDelayExceedsTimeBound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, delay := range []time.Duration{130 * time.Millisecond, 400 * time.Millisecond, time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()

@@ -7,12 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
 // One member claims in every second batch that it was left out, each time at another point of
 // the slot. Some of its requests are too late for the others to send their roots ahead of their anchors.
 func TestFalseCarryRequestsCauseNoAudit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	scenario := NewRegionalScenario(1, 30)
 	scenario.AreStampsGuaranteed, scenario.MaxClockSkew = true, 10*time.Millisecond
 	s := New(scenario)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -39,6 +40,7 @@ func runUnderLyingCoordinator(t *testing.T, memberCount, runCount int, behaviour
 }
 
 func TestLyingCoordinatorCannotKeepStampsOut(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, behaviours := range []string{
 		"omitted_stamps", "censored_stamps", "withheld_stamp_paths", "omitted_stamps,withheld_certificates",
 		"censored_stamps,withheld_certificates", "censored_stamps,delayed_certificates", "withheld_stamp_paths,delayed_certificates",

@@ -9,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -104,6 +105,7 @@ func requireLowestTicketViolation(t *testing.T, s *Simulation, timeout time.Dura
 
 // With 27 members, liars and loss, a rebooted member takes the ballot of its previous boot, and has no reservations for 14 s.
 func TestSeedWithUnreservedTicketHolderPasses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	_, err := New(selection{}.generateScenario(806186)).Run()
 	require.NoError(t, err)

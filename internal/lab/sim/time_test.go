@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -50,6 +51,7 @@ func TestInvalidAnchorsDoNotMoveTime(t *testing.T) {
 
 // The oracle checks the bound on each certified time. The sizes cover each remainder of the quorum formula.
 func TestSkewedAnchorsAndPausedMemberKeepTimeInBound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, memberCount := range []int{4, 5, 6, 7, 8, 9, getClusterSize()} {
 		for _, behaviour := range []string{"skewed_anchors", "near_bound_anchors", "replayed_anchors"} {
@@ -82,6 +84,7 @@ func TestMemberVotesAgainAfterClockStepOfFourHours(t *testing.T) {
 
 // The oracle checks the bound on each certified time.
 func TestDelayBeyondTimeBoundCostsPaceUntilItDrops(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	s := startHealthyCluster(t, 1, 7)
 	conditions, batchCount := s.network.conditions, s.oracle.getCommittedCount()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -235,6 +236,7 @@ func TestPushesEndAfterTheCoordinatorServesEveryoneAgain(t *testing.T) {
 }
 
 func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	scenario := NewHealthyScenario(1, 31)
 	scenario.Network = Conditions{MinDelay: 28 * time.Millisecond, Jitter: 10 * time.Millisecond}
@@ -259,6 +261,7 @@ func delayByRegion(s *Simulation, delays [3][3]time.Duration) {
 
 // A coordinator in the farthest region is slow for one region only, so its members alone would end the term.
 func TestCoordinatorsInUnequalRegionsMissNoSlot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const near, middle, far, local = 35 * time.Millisecond, 55 * time.Millisecond, 70 * time.Millisecond, 5 * time.Millisecond
 	for _, epochLength := range []uint32{8, 64} {

@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -143,6 +144,7 @@ func TestRecoveredMemberTakesBallotOfCurrentRound(t *testing.T) {
 
 // Every running member is needed, and two of them have no route to each other. Their links close, or stay open.
 func TestBareQuorumWithBrokenRouteRelaysReservations(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, memberCount := range []int{7, 31} {
 		for _, areLinksClosed := range []bool{false, true} {
 			s := startHealthyCluster(t, 1, memberCount)

@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/freshness"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -77,6 +78,7 @@ func (scenario clockStepScenario) listFreshness() (isCurrent []bool) {
 }
 
 func TestSimultaneousClockStepHidesNoLag(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, memberCount := range []int{4, 100} {
 		for _, period := range []time.Duration{500 * time.Millisecond, time.Second} {
 			for _, delay := range []time.Duration{5 * period, 8 * period, 20 * period} {

@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -68,6 +69,7 @@ func servePasses(t *testing.T, trust *protocol.TrustStore, lastNumbers []uint32)
 
 // The fetch never ends before the last handover. Only a full page defers the search for other sources.
 func TestSingleHolderExtendsFetchOnlyWithFullPage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const pageSize = wire.MaxDirectoryHandoverCount
 	held := buildHandovers(pageSize+2, 0).Trust
@@ -98,6 +100,7 @@ func TestSingleHolderExtendsFetchOnlyWithFullPage(t *testing.T) {
 
 // With f=fetchSourceCount, all sampled holders could be liars. Every port declines its pages until one beyond the sample is asked.
 func TestFetchAsksAllMembersBeforeItGivesUpHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	parameters, addresses := protocol.GetDefaultParameters(), make([]protocol.AddressRecord, 3*fetchSourceCount+1)
 	parameters.EpochLength = 8
@@ -155,6 +158,7 @@ func TestOnlyRecentHandoverDuringFetchIsCurrent(t *testing.T) {
 
 // Expected failure: the six queries of the search take over fetchTimeout in all (journal/bugs/slow-search-hides-handover.md).
 func TestKnownIssueSlowSearchHidesHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const heldCount = 62
 	ahead := buildHandovers(heldCount+1, 0).Trust
@@ -176,6 +180,7 @@ func TestKnownIssueSlowSearchHidesHandover(t *testing.T) {
 
 // Member 1 has moved, which only the page of a member without the handover says. Member 3 withholds its page.
 func TestFetchAsksAddressesInPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network, held, addresses := buildHandovers(0, 0), buildHandovers(1, 0).Trust, make([]protocol.AddressRecord, 4)
 	moved := serveSource(t, held, func(codec.Value) []byte {

@@ -14,11 +14,13 @@ import (
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
 
 func TestForgedRemovalCannotFollowARealHandover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const self = 4
 	buildPage := func(edit testnet.Edit) *[]byte {
 		network := testnet.New(5, 1, protocol.GetDefaultParameters())

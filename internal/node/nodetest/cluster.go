@@ -1,5 +1,5 @@
 // Package nodetest runs real nodes inside a test's process, on loopback sockets
-// and temporary directories.
+// and temporary directories. "go test -short" skips every test that creates a cluster.
 package nodetest
 
 import (
@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // Timeout bounds every wait. It is far above the expected time, so that a busy machine passes.
@@ -67,6 +68,7 @@ type Cluster struct {
 // CreateCluster writes the directories of memberCount members and starts none.
 func CreateCluster(t testing.TB, memberCount int, parameters protocol.Parameters) *Cluster {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	directory := t.TempDir()
 	addresses, err := devnet.AssignLoopbackAddresses(memberCount, 0)
 	require.NoError(t, err)
@@ -82,6 +84,7 @@ func CreateCluster(t testing.TB, memberCount int, parameters protocol.Parameters
 // LoadCluster returns the stopped cluster in directory.
 func LoadCluster(t testing.TB, directory string) *Cluster {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	MonitorStalls(t)
 	manifest, err := devnet.BuildManifest(directory)
 	require.NoError(t, err)

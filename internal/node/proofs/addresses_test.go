@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -21,6 +22,7 @@ func listAddresses(book *rotatedAddressBook, ids []protocol.MemberID) (addresses
 }
 
 func TestRotatedAddressNeedsValidHandoverAndSignature(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	first := testnet.New(4, 1, protocol.GetDefaultParameters())
 	trust := protocol.NewTrustStoreWithVerifier(first.Trust.GetGenesis(), first.Verifier)
 	book, rotation := newRotatedAddressBook(trust, getKnownAddress), testnet.Edit{Rotating: []protocol.MemberID{1}}

@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/transport"
 )
@@ -48,6 +49,7 @@ func startClaimant(t *testing.T, network *testnet.Network, claim evidence.Claim)
 
 // The half is expected, so the node never announces it, and only another comparison of the claim proves the conflict.
 func TestHalfMigratedAfterComparisonAnswersClaim(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for role, readClaims := range map[string]func(context.Context, *Service){
 		"leaver": func(ctx context.Context, service *Service) { service.uploader.runClaimAnswers(ctx, 1) },
 		"standby": func(ctx context.Context, service *Service) {

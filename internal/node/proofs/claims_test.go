@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/transport"
 )
 
@@ -34,6 +35,7 @@ func TestDepartedMemberRetriesClaimsQueryWithinThreeSeconds(t *testing.T) {
 }
 
 func TestStandbyQueriesAllClaimsAfterAGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const lastSequence = 2
 	service, network := newIdleService(t)

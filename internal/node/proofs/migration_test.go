@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/evidencelog"
 )
@@ -24,6 +25,7 @@ import (
 // Each archive in testdata holds the genesis and the evidence directories of ten running nodes of that commit.
 // Liars had sent conflicting statements to the two sides of a partition.
 func TestStatementsOfEveryReleaseAreMigrated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, commit := range []string{"0fbfac0", "4b3e426", "24168be"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +93,7 @@ func countEarlierFiles(t *testing.T, service *Service) int {
 }
 
 func TestKillBeforeTheCommitRepeatsTheMigration(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	serviceConfig, half := buildConfig(t, network.Trust), signFirstRound(network, protocol.TypeCommit, 3)
@@ -108,6 +111,7 @@ func TestKillBeforeTheCommitRepeatsTheMigration(t *testing.T) {
 }
 
 func TestFileWithUnknownMemberSetOutlastsTheMigration(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	service := startService(t, buildConfig(t, network.Trust))

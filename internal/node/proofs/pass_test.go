@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/wire"
 )
@@ -103,6 +104,7 @@ func TestFlooderIsExpelledAndItsUploadsAreNotStored(t *testing.T) {
 }
 
 func TestEvictionsTakeConstantTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const evictionCount = 2000
 	config := buildConfig(t, testnet.New(4, 1, protocol.GetDefaultParameters()).Trust)
 	config.MaxTableSize = 16 << 20
@@ -117,6 +119,7 @@ func TestEvictionsTakeConstantTime(t *testing.T) {
 }
 
 func TestLongLogIsReplayedInSeveralCommits(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const chainCount = 20
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())

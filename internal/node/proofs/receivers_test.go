@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -106,6 +107,7 @@ func TestDepartedMemberQueriesLaterJoinerDuringUploadBackoff(t *testing.T) {
 }
 
 func TestReachableReceiverEndsUploadBackoff(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	service, network := newIdleService(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -25,6 +25,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/evidencelog"
@@ -109,6 +110,7 @@ func TestKillBeforePassLosesNoStatement(t *testing.T) {
 }
 
 func TestUnreadableLogSurvivesCommitsAndRestartsUntilItIsRead(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	killed, network := newIdleService(t)
 	sendVote(killed, network, protocol.TypeCommit, 1)
@@ -173,6 +175,7 @@ func TestOnlyInputThatTheLogLacksHastensTheCommit(t *testing.T) {
 }
 
 func TestFaultyDiskStopsNoComparisonAndLosesNoStatement(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, fault := range map[string]error{"blocked": nil, "full": syscall.ENOSPC} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -242,6 +245,7 @@ func TestFullQueueLeavesEachSenderItsShare(t *testing.T) {
 }
 
 func TestDamagedTableIsReplacedWhileTheNodeRuns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	service := startService(t, buildConfig(t, network.Trust))
@@ -285,6 +289,7 @@ func TestHalfSurvivesDamageToTheRestOfTheTable(t *testing.T) {
 
 // The table stays within its limit although every commit both adds and deletes entries.
 func TestFullQuotasFitInTheSmallestTable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	config := buildConfig(t, network.Trust)

@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // serveUploads confirms each upload on listener, and passes it to handleTransfer. It declines other queries.
@@ -52,6 +53,7 @@ func startUploads(t *testing.T, service *Service, handleTransfer func(*evidence.
 }
 
 func TestDepartedMemberUploadsTheOldestStatementOfALongQueue(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	service, network := newIdleService(t)
 	for round := range uint64(70) {
@@ -70,6 +72,7 @@ func TestDepartedMemberUploadsTheOldestStatementOfALongQueue(t *testing.T) {
 }
 
 func TestDepartedMemberUploadsExpectedStatementUntilItIsConfirmed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	service, network := newIdleService(t)
 	expected := signFirstRound(network, protocol.TypeSkip, 3)
@@ -95,6 +98,7 @@ func encodeSignedUpload(network *testnet.Network, originID protocol.MemberID, si
 }
 
 func TestConfirmedUploadSurvivesAKillAndMeetsALaterHalf(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	parameters := protocol.GetDefaultParameters()
 	parameters.EpochLength = 4

@@ -9,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -83,6 +84,7 @@ func (c *cluster) requireNonvoters(t *testing.T, expected ...protocol.MemberID) 
 }
 
 func TestOnlyVerifiedVotesOfSampledRoundsCount(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var c *cluster
 	for name, buildMessage := range map[string]func(protocol.Statement, int) *wire.Message{
 		"claim": func(protocol.Statement, int) *wire.Message {

@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 var network = testnet.New(4, 1, protocol.GetDefaultParameters())
@@ -74,6 +75,7 @@ func TestVerifyAcceptsSavedForms(t *testing.T) {
 }
 
 func TestVerifyRefusesChangeToAnyByte(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, proof := range []document.Proof{buildCertificate(t, 1), buildRound(t, 2)} {
 		data := document.Encode(proof)
 		for index := range data {

@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
 )
@@ -409,6 +410,7 @@ func TestIdentityKeySignsNoCallerChosenMessage(t *testing.T) {
 }
 
 func TestRandomRequestsAndPowerLossesYieldNoConflict(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Run("with marker", func(t *testing.T) {
 		checkRandomRequests(t, 1500, func(f *fixture) {
 			f.restartGuard(nil)

@@ -16,12 +16,14 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 var shouldWriteSample = flag.Bool("write-sample", false, "write the sample archive of the current format version")
 
 func TestQueriesMatchReference(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			const batchCount = 300
@@ -267,6 +269,7 @@ func TestReadAndWriteDuringBlockedSync(t *testing.T) {
 }
 
 func TestConcurrentUse(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const batchCount = 1500
 	a, certificates := openArchive(t, t.TempDir(), getTestOptions()), buildChain(4, batchCount)
 	var writers, readers errgroup.Group

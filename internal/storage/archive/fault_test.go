@@ -20,6 +20,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
@@ -89,6 +90,7 @@ func (disk *diskModel) cutPower(t *testing.T, random *rand.Rand, directory strin
 }
 
 func TestSurvivePowerLossKillAndFullDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			const batchCount = 200
@@ -247,6 +249,7 @@ func requireSampleIsUsable(t *testing.T, a *Archive, certificates chain, expecte
 }
 
 func TestDamageToAnyByteCostsAtMostOneBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	directory := t.TempDir()
 	certificates := writeSample(t, directory)
 	expectedPath := certificates.buildExpectedPath(36, 36)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
@@ -33,6 +34,7 @@ func openWithoutHistoryFile(t *testing.T, retainedBatchCount uint64, onRead func
 }
 
 func TestCheckpointWorkIsBoundedWithoutHistoryFile(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	readCount := 0
 	a := openWithoutHistoryFile(t, 1000, func() { readCount++ })
@@ -49,6 +51,7 @@ func TestCheckpointWorkIsBoundedWithoutHistoryFile(t *testing.T) {
 }
 
 func TestRecomputingHistoryStopsWhenContextEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

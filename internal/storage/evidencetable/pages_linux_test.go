@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/slowtest"
 )
 
 // countMajorFaults returns how often access waits for the disk in a page fault, with none of the table in the page cache.
@@ -101,6 +102,7 @@ func TestOnlyADeletionLocksTheSiblingsOfItsPages(t *testing.T) {
 
 // Expected failure: a commit must be atomic, and the kernel limits the pages that a process can lock.
 func TestKnownIssueLargeCommitWaitsForDiskInPageFault(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const recordCount, stride = 260_000, 20
 	f := newFixture(t, 4*testMaxSize)
 	f.storeRecords(1)

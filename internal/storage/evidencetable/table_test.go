@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/bbolt"
 	bberrors "go.etcd.io/bbolt/errors"
 
+	"laketon.example/laketon/internal/slowtest"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/storage/statefile/statefiletest"
@@ -246,6 +247,7 @@ func TestTableCountsAsFullWhileTheFileSystemIs(t *testing.T) {
 }
 
 func TestDamagedFileYieldsNoWrongRecordAndLosesOnlyTheDamagedOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const recordCount = 300
 	f, random := newFixture(t, testMaxSize), rand.New(rand.NewPCG(1, 1))
 	f.storeRecords(recordCount)
