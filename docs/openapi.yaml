@@ -116,7 +116,7 @@ paths:
               type: object
               required: [kind, batch, digest]
               properties:
-                kind: {type: string, enum: [storage, run, record]}
+                kind: {type: string, enum: [storage, run, record, open]}
                 batch: {$ref: "#/components/schemas/Number"}
                 digest: {$ref: "#/components/schemas/Hash"}
       responses:

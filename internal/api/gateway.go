@@ -34,8 +34,8 @@ func (server *Server) AddGatewayRoute(signStatement GatewaySigner) {
 		if err != nil {
 			return explainSigningError(err, server.getView())
 		}
-		// A gateway signs a run and a shard for each batch. A record is rare, and lets its TLS key act as the member's gateway.
-		response.(*budgetedResponse).outcome.isAuthorized = statement.Kind == protocol.GatewayRecord
+		// A gateway signs a run and a shard for each batch. A record or an Open is rare, and lets its keys act for the member.
+		response.(*budgetedResponse).outcome.isAuthorized = statement.Kind == protocol.GatewayRecord || statement.Kind == protocol.GatewayOpen
 		server.writeJSON(response, encodeLine(&document.GatewaySignature{Signature: signature}))
 		return nil
 	}})

@@ -25,8 +25,8 @@ const (
 // An unlisted package has the layer of its parent, and all packages outside internal/ have the last one.
 var layers = [][]string{
 	{"atomicfile", "backoff", "channels", "credentialcheck", "curve", "descriptors", "fairshare", "hosttuning", "hsm", "literal", "logqueue", "pause", "priority", "slowtest", "sse", "storage/statefile"},
-	{"protocol", "wire", "verify", "admission", "version", "gateway/entry", "gateway/erasure", "gateway/stream"},
-	{"signer", "config"},
+	{"protocol", "wire", "verify", "admission", "version", "gateway/entry", "gateway/erasure", "gateway/lane", "gateway/stream"},
+	{"signer", "config", "gateway/lanekeys"},
 	{"consensus/safety", "restart"},
 	{"consensus", "evidence", "membership", "stamp"},
 	{"storage"},

@@ -12,13 +12,13 @@ import (
 )
 
 // stateMachines, with their subpackages, do no I/O, read no clock and start no goroutine, so that the simulator can replay them from a seed.
-var stateMachines = []string{"internal/consensus", "internal/restart", "internal/evidence", "internal/membership", "internal/pause", "internal/backoff"}
+var stateMachines = []string{"internal/consensus", "internal/restart", "internal/evidence", "internal/membership", "internal/pause", "internal/backoff", "internal/gateway/lane"}
 
 // allowedImports holds what state machines may import besides each other.
 var allowedImports = []string{
 	"bytes", "cmp", "container/heap", "container/list", "crypto/ed25519", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "hash/crc32",
 	"iter", "maps", "math", "math/big", "math/bits", "math/rand/v2", "net", "net/netip", "reflect", "slices", "sort", "strconv", "strings", "sync", "sync/atomic", "time",
-	"internal/admission", "internal/curve", "internal/protocol", "internal/protocol/codec", "internal/protocol/document", "internal/signer", "internal/verify", "internal/wire",
+	"internal/admission", "internal/curve", "internal/gateway/entry", "internal/protocol", "internal/protocol/codec", "internal/protocol/document", "internal/signer", "internal/verify", "internal/wire",
 }
 
 // forbiddenNames matches the names in allowedImports that do I/O, read a clock or use unseeded randomness.

@@ -42,7 +42,7 @@ func TestVerifyAvailabilityRequiresThresholdBatchAndDigest(t *testing.T) {
 
 func TestGatewayMessageHasDocumentedLayout(t *testing.T) {
 	networkID, digest := protocol.Hash{1}, protocol.Hash{2}
-	for _, name := range []string{"storage", "run", "record"} {
+	for _, name := range []string{"storage", "run", "record", "open"} {
 		var kind protocol.GatewayKind
 		require.NoError(t, kind.UnmarshalText([]byte(name)))
 		expected := "laketon/gateway-" + name + "\x00\x01" + string(networkID[:]) + "\x00\x00\x00\x00\x00\x00\x00\x09" + string(digest[:])

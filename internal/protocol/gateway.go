@@ -18,14 +18,16 @@ const (
 	GatewayRun
 	// GatewayRecord authenticates the gateway's TLS key and address.
 	GatewayRecord
+	// GatewayOpen starts a generation of the member's lane, with the gateway's keys.
+	GatewayOpen
 )
 
-var gatewayKindNames = []string{GatewayStorage: "storage", GatewayRun: "run", GatewayRecord: "record"}
+var gatewayKindNames = []string{GatewayStorage: "storage", GatewayRun: "run", GatewayRecord: "record", GatewayOpen: "open"}
 
-// IsValid reports whether kind is one of the three kinds.
-func (kind GatewayKind) IsValid() bool { return kind >= GatewayStorage && kind <= GatewayRecord }
+// IsValid reports whether kind is one of the four kinds.
+func (kind GatewayKind) IsValid() bool { return kind >= GatewayStorage && kind <= GatewayOpen }
 
-// String returns "storage", "run" or "record", and "" for an invalid kind.
+// String returns "storage", "run", "record" or "open", and "" for an invalid kind.
 func (kind GatewayKind) String() string {
 	if !kind.IsValid() {
 		return ""
@@ -39,7 +41,7 @@ func (kind GatewayKind) MarshalText() ([]byte, error) { return []byte(kind.Strin
 // UnmarshalText accepts the name of a valid kind.
 func (kind *GatewayKind) UnmarshalText(text []byte) error {
 	if *kind = GatewayKind(slices.Index(gatewayKindNames, string(text))); !kind.IsValid() {
-		return fmt.Errorf("%w: kind=%q, expected storage, run or record", ErrMalformed, text)
+		return fmt.Errorf("%w: kind=%q, expected storage, run, record or open", ErrMalformed, text)
 	}
 	return nil
 }
@@ -59,7 +61,7 @@ type GatewayStatement struct {
 // Transcode implements [codec.Value].
 func (statement *GatewayStatement) Transcode(c *codec.Codec) {
 	if c.Uint8((*uint8)(&statement.Kind)); !statement.Kind.IsValid() {
-		c.Fail("gatewayKind=%d, expected %d to %d", statement.Kind, GatewayStorage, GatewayRecord)
+		c.Fail("gatewayKind=%d, expected %d to %d", statement.Kind, GatewayStorage, GatewayOpen)
 	}
 	c.Uint64(&statement.Batch)
 	statement.Digest.Transcode(c)

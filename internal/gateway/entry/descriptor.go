@@ -70,12 +70,17 @@ func (link *Link) ExtendStream(previous protocol.Hash) protocol.Hash {
 	return domainStream.ComputeHash(&previous, link)
 }
 
+// cutFlag exceeds every size that a storer of runs has signed. Such a storer did not read the content, which therefore cannot show its kind.
+const cutFlag = 1 << 31
+
 // Descriptor commits to the shards of a batch. Storers sign its digest, and the leader seals it.
 type Descriptor struct {
 	Batch       uint64
 	HeaderHash  protocol.Hash
 	ContentSize uint32
-	ShardRoot   protocol.Hash
+	// IsCut is set if the content is a cut of lanes, and not runs. It is encoded as cutFlag in ContentSize.
+	IsCut     bool
+	ShardRoot protocol.Hash
 	// StreamHash and CursorsHash are the state after the batch that is [ComputeStateLag] before Batch.
 	StreamHash, CursorsHash protocol.Hash
 }
@@ -84,7 +89,14 @@ type Descriptor struct {
 func (descriptor *Descriptor) Transcode(c *codec.Codec) {
 	c.Uint64(&descriptor.Batch)
 	descriptor.HeaderHash.Transcode(c)
-	c.Uint32(&descriptor.ContentSize)
+	sizeAndKind := descriptor.ContentSize
+	if descriptor.IsCut {
+		sizeAndKind |= cutFlag
+	}
+	c.Uint32(&sizeAndKind)
+	if c.IsDecoding() {
+		descriptor.ContentSize, descriptor.IsCut = sizeAndKind&^cutFlag, sizeAndKind&cutFlag != 0
+	}
 	descriptor.ShardRoot.Transcode(c)
 	descriptor.StreamHash.Transcode(c)
 	descriptor.CursorsHash.Transcode(c)

@@ -25,7 +25,7 @@ type Proposal struct {
 
 func newProposal(batch *chain.Batch, state *stream.State, content []byte) *Proposal {
 	proposal := &Proposal{Batch: batch, Descriptor: entry.Descriptor{
-		Batch: batch.Number, HeaderHash: batch.Header.ComputeHash(), StreamHash: state.StreamHash, CursorsHash: state.Cursors.ComputeHash(),
+		Batch: batch.Number, HeaderHash: batch.Header.ComputeHash(), StreamHash: state.StreamHash, CursorsHash: state.ComputeCursorsHash(),
 	}}
 	proposal.SetContent(content)
 	return proposal

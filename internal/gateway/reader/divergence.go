@@ -31,7 +31,7 @@ func (reader *Reader) checkDescriptor(descriptor *entry.Descriptor) error {
 	if state, err := reader.ReadState(stateBatch); err == nil && !state.MatchesDescriptor(descriptor) {
 		return fmt.Errorf("%w: batch=%d has stream_hash=%s cursors_hash=%s, expected %s and %s from the descriptor of batch %d; "+
 			"move data_dir away, recover as from a lost disk, and compare what the applications have read with another gateway's stream",
-			ErrDiverged, stateBatch, state.StreamHash, state.Cursors.ComputeHash(), descriptor.StreamHash, descriptor.CursorsHash, descriptor.Batch)
+			ErrDiverged, stateBatch, state.StreamHash, state.ComputeCursorsHash(), descriptor.StreamHash, descriptor.CursorsHash, descriptor.Batch)
 	}
 	return nil
 }

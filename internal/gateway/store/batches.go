@@ -293,7 +293,7 @@ func (batches *Batches) readDeliveries(batch uint64) ([]entry.Delivery, error) {
 		return nil, err
 	}
 	runs, err := entry.ParseRuns(body.Content)
-	return stream.SelectDeliveries(previous.Cursors, runs), err
+	return previous.SelectDeliveries(runs), err
 }
 
 // Close closes the files.

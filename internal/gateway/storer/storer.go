@@ -130,7 +130,7 @@ func (storer *storer) storeShard(ctx context.Context, batch *chain.Batch, reques
 	if state, err := storer.WaitForState(ctx, batch); err != nil {
 		return nil, err
 	} else if !state.MatchesDescriptor(descriptor) {
-		return nil, fmt.Errorf("descriptor has streamHash=%s cursorsHash=%s, expected %s and %s", descriptor.StreamHash, descriptor.CursorsHash, state.StreamHash, state.Cursors.ComputeHash())
+		return nil, fmt.Errorf("descriptor has streamHash=%s cursorsHash=%s, expected %s and %s", descriptor.StreamHash, descriptor.CursorsHash, state.StreamHash, state.ComputeCursorsHash())
 	}
 	storer.fetcher.StartPrefetch(batch, descriptor)
 	if storer.IsSuperseded.Load() {

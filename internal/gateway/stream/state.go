@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/gateway/lane"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
@@ -21,13 +22,43 @@ type State struct {
 	Batch      uint64
 	StreamHash protocol.Hash
 	Cursors    entry.Cursors
+	// Lanes is empty until an Open applies. The encoding and the hash of such a state are those of releases without lanes.
+	Lanes lane.Lanes
 }
+
+const (
+	domainLanes protocol.Domain = "laketon/lanes"
+	// lanesFlag is set in the encoded Batch of a State with Lanes.
+	lanesFlag = 1 << 63
+)
 
 // Transcode implements [codec.Value].
 func (state *State) Transcode(c *codec.Codec) {
-	c.Uint64(&state.Batch)
+	batchAndKind := state.Batch
+	if len(state.Lanes) > 0 {
+		batchAndKind |= lanesFlag
+	}
+	c.Uint64(&batchAndKind)
+	if c.IsDecoding() {
+		state.Batch, state.Lanes = batchAndKind&^lanesFlag, nil
+	}
 	state.StreamHash.Transcode(c)
 	state.Cursors.Transcode(c)
+	if batchAndKind&lanesFlag == 0 {
+		return
+	}
+	state.Lanes.Transcode(c)
+	if len(state.Lanes) == 0 {
+		c.Fail("laneCount=0, expected at least 1")
+	}
+}
+
+// ComputeCursorsHash returns the CursorsHash of a descriptor that holds state.
+func (state *State) ComputeCursorsHash() protocol.Hash {
+	if len(state.Lanes) == 0 {
+		return state.Cursors.ComputeHash()
+	}
+	return domainLanes.ComputeHash(&state.Cursors, &state.Lanes)
 }
 
 // NewInitialState returns the state after a batch that precedes the stream. verifier is that of its member set.
@@ -46,7 +77,7 @@ func copyCursors(previous entry.Cursors, set *protocol.MemberSet) entry.Cursors 
 
 // MatchesDescriptor reports whether descriptor commits to state.
 func (state *State) MatchesDescriptor(descriptor *entry.Descriptor) bool {
-	return descriptor.StreamHash == state.StreamHash && descriptor.CursorsHash == state.Cursors.ComputeHash()
+	return descriptor.StreamHash == state.StreamHash && descriptor.CursorsHash == state.ComputeCursorsHash()
 }
 
 // Outcome describes one applied batch, with the state after it.
@@ -126,6 +157,13 @@ func selectNewEntries(cursor entry.Cursor, run *entry.Run) []entry.Entry {
 	return run.Entries[offset:]
 }
 
+// SelectDeliveries returns the entries that runs deliver after state.
+// A run delivers nothing after an Open of its member, whose gateway relies on knowing every final key from then on.
+func (state *State) SelectDeliveries(runs []*entry.Run) []entry.Delivery {
+	hasLane := func(run *entry.Run) bool { return state.Lanes.GetLane(run.Member).Generation > 0 }
+	return SelectDeliveries(state.Cursors, slices.DeleteFunc(slices.Clone(runs), hasLane))
+}
+
 // SelectDeliveries returns the entries of runs that continue their members' cursors.
 func SelectDeliveries(cursors entry.Cursors, runs []*entry.Run) []entry.Delivery {
 	var maxCount int
@@ -144,15 +182,27 @@ func SelectDeliveries(cursors entry.Cursors, runs []*entry.Run) []entry.Delivery
 
 // ApplyBatch returns the outcome and the entries of the batch after state, which has header and set. content is nil if it is void.
 func (state *State) ApplyBatch(set *protocol.MemberSet, header *protocol.Header, content *Content) (*Outcome, []entry.Delivery) {
-	outcome := &Outcome{
-		State: State{Batch: header.Batch, StreamHash: state.StreamHash, Cursors: copyCursors(state.Cursors, set)},
-		Link:  entry.Link{Batch: header.Batch, TimeUnixMillis: header.TimeUnixMillis},
-	}
+	applied, _ := lane.ApplyCut(state.Lanes, set, header.Batch, nil, nil)
+	outcome := state.newOutcome(set, header, applied.Lanes)
 	if content == nil {
 		return outcome, nil
 	}
 	outcome.Descriptor, outcome.IsInvalid = new(content.Body.Descriptor), content.Violation != nil
-	deliveries := SelectDeliveries(state.Cursors, content.Runs)
+	deliveries := state.SelectDeliveries(content.Runs)
+	outcome.appendDeliveries(set, deliveries)
+	return outcome, deliveries
+}
+
+// newOutcome returns the outcome of the batch after state, before its deliveries.
+func (state *State) newOutcome(set *protocol.MemberSet, header *protocol.Header, lanes lane.Lanes) *Outcome {
+	return &Outcome{
+		State: State{Batch: header.Batch, StreamHash: state.StreamHash, Cursors: copyCursors(state.Cursors, set), Lanes: lanes},
+		Link:  entry.Link{Batch: header.Batch, TimeUnixMillis: header.TimeUnixMillis},
+	}
+}
+
+// appendDeliveries advances the cursors and the stream hash. The deliveries of one member are adjacent.
+func (outcome *Outcome) appendDeliveries(set *protocol.MemberSet, deliveries []entry.Delivery) {
 	for index, delivery := range deliveries {
 		if isLastOfRun := index+1 == len(deliveries) || deliveries[index+1].Member != delivery.Member; isLastOfRun {
 			memberIndex, _ := set.FindIndex(delivery.Member)
@@ -161,9 +211,8 @@ func (state *State) ApplyBatch(set *protocol.MemberSet, header *protocol.Header,
 	}
 	if len(deliveries) > 0 {
 		outcome.Link.EntryCount, outcome.Link.Root = uint32(len(deliveries)), entry.BuildTree(deliveries).GetRoot()
-		outcome.StreamHash = outcome.Link.ExtendStream(state.StreamHash)
+		outcome.StreamHash = outcome.Link.ExtendStream(outcome.StreamHash)
 	}
-	return outcome, deliveries
 }
 
 // SealedState is a state with the descriptor that commits to it.
