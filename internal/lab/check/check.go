@@ -71,7 +71,8 @@ func (c checkers) listPromises() []promise {
 		{"identical_entry_streams", "Honest gateways serve every batch once and in order, with identical lines.", true, c.entries.checkIdenticalStreams},
 		{"stream_follows_seals", "A batch is void in a stream exactly if its seal is, and invalid only if its leader lies.", true, c.entries.checkStatuses},
 		{"entries_once_in_order", "An honest firm's entries are in the stream once, unchanged and in its order.", true, c.entries.checkOrder},
-		{"acknowledged_entries_final", "Streams go on, and each acknowledged entry reaches its firm's stream.", true, c.entries.checkCompleteness},
+		{"final_answers", "An answer that calls an entry final names the batch that has it.", true, c.entries.checkAnswers},
+		{"acknowledged_entries_final", "Streams go on, and each due or acknowledged entry reaches its firm's stream.", true, c.entries.checkCompleteness},
 		{"entry_proofs", "Each entry proof verifies and matches the stream.", true, c.entries.checkProofs},
 	}
 }
@@ -118,7 +119,7 @@ func CheckHistory(recorded *history.History) (*Report, error) {
 		}
 		report.Promises = append(report.Promises, result)
 	}
-	figures := &meter{available, all.evidence}
+	figures := &meter{available, all.evidence, all.entries.meter}
 	for index := range c.run.Expectations {
 		report.Expectations = append(report.Expectations, figures.checkExpectation(&c.run.Expectations[index])...)
 	}

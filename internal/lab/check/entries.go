@@ -1,13 +1,13 @@
 package check
 
 import (
-	"cmp"
-	"fmt"
 	"iter"
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/lab/entrymeter"
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/lab/measure"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -19,7 +19,10 @@ const entryGraceBatchCount = 24
 type entryChecker struct {
 	*availability
 	// applications holds the records of each application, in order. One that resumes after a power loss starts again, in another file.
-	applications [][]history.Record
+	applications entrymeter.Applications
+	// meter is nil in a run without gateways.
+	meter     *entrymeter.Meter
+	schedules map[protocol.MemberID]*entrymeter.Schedule
 }
 
 func newEntryChecker(available *availability) *entryChecker {
@@ -33,6 +36,9 @@ func newEntryChecker(available *availability) *entryChecker {
 			indexes[key], c.applications = len(c.applications), append(c.applications, nil)
 		}
 		c.applications[indexes[key]] = append(c.applications[indexes[key]], record)
+	}
+	if c.run.Entries != nil {
+		c.createMeter()
 	}
 	return c
 }
@@ -48,17 +54,14 @@ func iterateStream(records []history.Record) iter.Seq2[protocol.MemberID, *histo
 }
 
 func (c *entryChecker) checkIdenticalStreams(result *Result) {
-	hashes := make(map[uint64]protocol.Hash)
-	for _, records := range c.applications {
-		var previous uint64
-		for member, batch := range iterateStream(records) {
-			hashes[batch.Batch] = cmp.Or(hashes[batch.Batch], batch.LinesHash)
-			result.judgeCase(batch.Batch == previous+1 && batch.LinesHash == hashes[batch.Batch],
-				"member=%d streamed batch=%d with linesHash=%s, expected %d and %s", member, batch.Batch, batch.LinesHash, previous+1, hashes[batch.Batch])
-			previous = batch.Batch
-		}
-	}
+	c.applications.CheckIdenticalStreams(1, result.judgeCase)
 }
+
+func (c *entryChecker) checkOrder(result *Result) { c.applications.CheckOrder(result.judgeCase) }
+
+func (c *entryChecker) checkAnswers(result *Result) { c.applications.CheckAnswers(result.judgeCase) }
+
+func (c *entryChecker) checkProofs(result *Result) { c.applications.CheckProofs(result.judgeCase) }
 
 func (c *entryChecker) checkStatuses(result *Result) {
 	for _, records := range c.applications {
@@ -71,30 +74,12 @@ func (c *entryChecker) checkStatuses(result *Result) {
 	}
 }
 
-func (c *entryChecker) checkOrder(result *Result) {
-	for _, records := range c.applications {
-		expected := 0
-		for member, batch := range iterateStream(records) {
-			for _, own := range batch.Own {
-				result.judgeCase(own.First == expected, "batch=%d has entry number=%d of member=%d, expected %d", batch.Batch, own.First, member, expected)
-				expected = own.First + own.Count
-			}
-		}
-	}
-}
-
 // checkCompleteness judges the members that were connected throughout the last batches, if they alone are enough to store a batch.
 func (c *entryChecker) checkCompleteness(result *Result) {
-	if len(c.batches) <= entryGraceBatchCount || len(c.applications) == 0 {
+	if len(c.batches) <= entryGraceBatchCount || c.meter == nil {
 		return
 	}
-	latencies := c.collectLatencies()
-	result.Note = c.describeLatencies(latencies)
-	if actual, limit := latencies.ComputePercentile(99), time.Duration(c.run.MaxEntryP99); limit > 0 && actual > limit {
-		result.judgeCase(false, "entries had a latency of p99=%s, expected at most %s", actual, limit)
-	} else if latencies.CountSamples() == 0 {
-		result.judgeCase(false, "no entry was acknowledged and became final, expected the scenario's load")
-	}
+	c.checkLatency(result)
 	due, last := c.batches[len(c.batches)-1-entryGraceBatchCount], c.batches[len(c.batches)-1]
 	// The last batch can be recorded just after the observation ends on some host, whose members then count as absent.
 	set, grace := c.getVerifier(last).MemberSet, span{c.batches[len(c.batches)-entryGraceBatchCount].firstSeen, min(c.batches[len(c.batches)-2].firstSeen, c.end)}
@@ -117,7 +102,12 @@ func (c *entryChecker) checkCompleteness(result *Result) {
 		return
 	}
 	for _, records := range connected {
-		acknowledgedCount, shownCount := acknowledgedCounts[records[0].Entries.Member], 0
+		member := records[0].Entries.Member
+		expectedCount, shownCount := acknowledgedCounts[member], 0
+		// An answer may wait for finality, so only the schedule reveals a firm whose entries starve.
+		if schedule := c.schedules[member]; schedule != nil && !c.run.Entries.IsOverload {
+			expectedCount = max(expectedCount, schedule.CountDueEntries(grace.start.Sub(c.run.Start)))
+		}
 		var lastBatch uint64
 		for _, batch := range iterateStream(records) {
 			lastBatch = batch.Batch
@@ -125,43 +115,18 @@ func (c *entryChecker) checkCompleteness(result *Result) {
 				shownCount = max(shownCount, own.First+own.Count)
 			}
 		}
-		result.judgeCase(shownCount >= acknowledgedCount && lastBatch >= due.Batch, "the stream of member=%d ended at batch=%d with %d of its entries, expected at least %d and %d",
-			records[0].Entries.Member, lastBatch, shownCount, due.Batch, acknowledgedCount)
+		result.judgeCase(shownCount >= expectedCount && lastBatch >= due.Batch,
+			"the stream of member=%d ended at batch=%d with %d of its entries, expected at least %d and %d",
+			member, lastBatch, shownCount, due.Batch, expectedCount)
 	}
 }
 
-func (c *entryChecker) collectLatencies() history.Histogram {
-	latencies := history.Histogram{}
-	for _, records := range c.applications {
-		var acknowledgedAt []history.Instant
-		for _, record := range records {
-			for len(acknowledgedAt) < record.Entries.AcknowledgedCount {
-				acknowledgedAt = append(acknowledgedAt, record.At)
-			}
-			for _, own := range cmp.Or(record.Entries.Streamed, new(history.EntryBatch)).Own {
-				for number := max(0, own.First); number < min(own.First+own.Count, len(acknowledgedAt)); number++ {
-					latencies.AddLatency(record.At.Sub(acknowledgedAt[number]))
-				}
-			}
-		}
-	}
-	return latencies
-}
-
-func (c *entryChecker) describeLatencies(latencies history.Histogram) string {
-	statusCounts := make(map[document.SealStatus]int)
-	for _, batch := range iterateStream(slices.MaxFunc(c.applications, func(a, b []history.Record) int { return len(a) - len(b) })) {
-		statusCounts[batch.Status]++
-	}
-	return fmt.Sprintf("%d entries, from acknowledgement to stream p50 %s, p99 %s; batches: %d sealed, %d void, %d invalid", latencies.CountSamples(),
-		latencies.ComputePercentile(50).Round(time.Millisecond), latencies.ComputePercentile(99).Round(time.Millisecond),
-		statusCounts[document.SealSealed], statusCounts[document.SealVoid], statusCounts[document.SealInvalid])
-}
-
-func (c *entryChecker) checkProofs(result *Result) {
-	for _, record := range c.Records {
-		if entries := record.Entries; entries != nil && entries.Proof != nil {
-			result.judgeCase(entries.Proof.Violation == "", "member=%d served a wrong proof for batch=%d: %s", entries.Member, entries.Proof.Batch, entries.Proof.Violation)
-		}
+func (c *entryChecker) checkLatency(result *Result) {
+	figures := c.meter.ComputeFigures(0, time.Duration(c.run.Duration))
+	hasAnswer := slices.ContainsFunc(c.Records, func(record history.Record) bool { return record.Entries != nil && record.Entries.AcknowledgedCount > 0 })
+	if limit := time.Duration(c.run.Entries.MaxP99); limit > 0 && figures.P99Millis > measure.ConvertToMillis(limit) {
+		result.judgeCase(false, "entries had a latency of p99=%.0f ms, expected at most %s", figures.P99Millis, limit)
+	} else if !hasAnswer || figures.NotFinalCount == figures.EntryCount {
+		result.judgeCase(false, "no entry was acknowledged and became final, expected the scenario's load")
 	}
 }

@@ -34,6 +34,7 @@ func (c *meter) checkExpectation(expectation *history.Expectation) []*Result {
 	e.checkAccusedCount()
 	e.checkConvictedCount()
 	e.checkUsage()
+	e.checkEntries()
 	for _, result := range e.results {
 		result.setStatus()
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"laketon.example/laketon/internal/lab/entrymeter"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/measure"
 	"laketon.example/laketon/internal/protocol"
@@ -32,9 +33,10 @@ type Figures struct {
 	RefusalRunMaxMillis float64 `json:"refusal_run_max_ms"`
 	// AccusedCount members have a proof against them at some member. ProofDelayMaxMillis runs from
 	// a heal, or a conflict after it, until the last proof was fetched; it includes the polling interval.
-	AccusedCount        int     `json:"accused_count"`
-	ProofDelayMaxMillis float64 `json:"proof_delay_max_ms"`
-	SealedBatchCount    int     `json:"sealed_batch_count"`
+	AccusedCount        int           `json:"accused_count"`
+	ProofDelayMaxMillis float64       `json:"proof_delay_max_ms"`
+	SealedBatchCount    int           `json:"sealed_batch_count"`
+	Entries             *EntryFigures `json:"entries,omitempty"`
 }
 
 // Roles counts what the Byzantine members did in all recorded batches.
@@ -63,6 +65,8 @@ type RequestFigure struct {
 type meter struct {
 	*availability
 	evidence *evidenceChecker
+	// entries is nil in a run without gateways.
+	entries *entrymeter.Meter
 }
 
 func (c *meter) computeFigures() Figures {
@@ -70,6 +74,7 @@ func (c *meter) computeFigures() Figures {
 	figures := Figures{Waits: c.computeWaits(window, members), Roles: c.countRoles(), Requests: c.computeRequestFigures()}
 	figures.Usage, figures.Companions = c.computeUsage(window, members), c.computeCompanions(window, members)
 	figures.FramesPerSlot, figures.SyncsPerSlot = c.computeSlotRates(members, readFrameCount).computeSpread(), c.computeSlotRates(members, readSyncCount).computeSpread()
+	figures.Entries = c.computeEntryFigures(window, members)
 	sums := c.sumTallies(window, receiptKinds...)
 	figures.ReceiptShare = computeShare(sums[history.OutcomeOK].CountSamples(), sums.countRequests())
 	figures.SentFrames = c.computeFrameRates(func(frames *history.Frames) map[string]uint64 { return frames.Sent })
@@ -163,8 +168,7 @@ func (f *Figures) formatLines() []string {
 		lines = append(lines, formatLine("per slot", "mean/max over members: %.0f/%.0f frames in and out, %.1f/%.1f syncs", frames.Mean, frames.Max, syncs.Mean, syncs.Max))
 	}
 	if usage := f.Usage; usage.MemberCount > 0 {
-		lines = append(lines, formatLine("honest node", "CPU mean %.1f%% of a core, max %.1f%% (member %d); peak memory mean %.0f MB, max %.0f MB",
-			100*usage.CoreShare.Mean, 100*usage.CoreShare.Max, usage.BusiestMember, usage.ResidentMegabytes.Mean, usage.ResidentMegabytes.Max))
+		lines = append(lines, usage.formatLine("honest node"))
 	}
 	if len(f.SentFrames) > 0 {
 		lines = append(lines, formatLine("frames out", "%s", f.SentFrames.formatRates()), formatLine("frames in", "%s", f.ReceivedFrames.formatRates()))
@@ -189,5 +193,5 @@ func (f *Figures) formatLines() []string {
 	if f.RefusalRunMaxMillis > 0 {
 		lines = append(lines, formatLine("refusals", "longest run at an available member %s", time.Duration(f.RefusalRunMaxMillis)*time.Millisecond))
 	}
-	return lines
+	return append(lines, f.Entries.formatLines()...)
 }

@@ -30,12 +30,22 @@ func computeSpread(values map[protocol.MemberID]float64, memberCount int) (sprea
 	return spread
 }
 
-// computeUsage counts the samples whose middle is in window.
+func (usage Usage) formatLine(label string) string {
+	return formatLine(label, "CPU mean %.1f%% of a core, max %.1f%% (member %d); peak memory mean %.0f MB, max %.0f MB",
+		100*usage.CoreShare.Mean, 100*usage.CoreShare.Max, usage.BusiestMember, usage.ResidentMegabytes.Mean, usage.ResidentMegabytes.Max)
+}
+
+// computeUsage describes the nodes of members.
 func (c *meter) computeUsage(window span, members []protocol.MemberID) Usage {
+	return c.computeProcessUsage(window, members, false)
+}
+
+// computeProcessUsage counts the samples whose middle is in window.
+func (c *meter) computeProcessUsage(window span, members []protocol.MemberID, isGateway bool) Usage {
 	shares, megabytes, durations := make(map[protocol.MemberID]float64), make(map[protocol.MemberID]float64), make(map[protocol.MemberID]time.Duration)
 	for _, record := range c.Records {
 		sample := record.Usage
-		if sample == nil || !window.contains((sample.Start+record.At)/2) {
+		if sample == nil || sample.IsGateway != isGateway || !window.contains((sample.Start+record.At)/2) {
 			continue
 		}
 		for index, member := range sample.Members[:min(len(sample.Members), len(sample.CPUMillis), len(sample.ResidentMegabytes))] {

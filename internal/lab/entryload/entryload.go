@@ -1,12 +1,12 @@
-// Package entryload posts entries to running gateways, measures the time until each is in its firm's stream, and checks the streams.
+// Package entryload posts entries to running gateways, and records their answers and streams.
 package entryload
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,129 +17,157 @@ import (
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/lab/entrymeter"
+	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/protocol"
+)
+
+const (
+	// trailingBatchCount batches are read after the last entry, in which a duplicate would appear.
+	trailingBatchCount = 4
+	// maxIdleConnectionCount keeps the connection of each request that a firm has in flight.
+	maxIdleConnectionCount = 256
 )
 
 // ErrViolation reports a stream that breaks a promise of the gateway.
 var ErrViolation = errors.New("violation")
 
-// Options describes the load.
+// Options describes the load of [MeasureGateways].
 type Options struct {
-	// Rate is in entries a second over all firms. The share of the firm at index i is proportional to 1/(i+1).
-	Rate float64
-	// EntrySize is the size of each entry's data in bytes.
-	EntrySize int
+	history.EntryLoad
 	// The entries of Warmup are checked, but only those of the following Duration are measured.
 	Warmup, Duration time.Duration
 	// DrainTimeout is the time after Duration within which every stream must show every entry.
 	DrainTimeout time.Duration
 }
 
-// loadRun is constant once the firms have started.
+// NewNodesClient returns a client for [Application.Nodes].
+func NewNodesClient(trust *protocol.TrustStore, nodeURLs ...string) (*client.Client, error) {
+	nodes, err := client.New(trust, nodeURLs...)
+	if err != nil {
+		return nil, err
+	}
+	nodes.HTTPClient.Transport, nodes.AllowsCleartextToken = &http.Transport{MaxIdleConnsPerHost: maxIdleConnectionCount}, true
+	return nodes, nil
+}
+
+// loadRun drives one application for each gateway of a running cluster.
 type loadRun struct {
 	Options
-	keyPrefix  string
-	hashSeed   maphash.Seed
-	httpClient *http.Client
-	firstBatch uint64
-	startedAt  time.Time
+	applications []*Application
+	firstBatch   uint64
+	observation  entrymeter.Period
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// records is indexed like applications.
+	records entrymeter.Applications
+	// lastEntryBatch is the last batch with one of the run's entries.
+	lastEntryBatch uint64
+	hasProof       bool
 }
 
 // MeasureGateways loads each member of manifest that has a gateway_url. Its error wraps [ErrViolation] unless
-// their streams are identical and have every entry once, unchanged and in its firm's order.
+// their streams are identical and have every entry once, unchanged and in its firm's order. The report is nil only after another error.
 func MeasureGateways(ctx context.Context, manifest *devnet.Manifest, options Options) (*Report, error) {
 	_, trust, err := config.LoadTrustStore(manifest.GenesisFile)
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := client.New(trust, manifest.ListAPIURLs()...)
+	nodes, err := NewNodesClient(trust, manifest.ListAPIURLs()...)
 	if err != nil {
 		return nil, err
 	}
-	nodes.HTTPClient.Transport, nodes.AllowsCleartextToken = new(http.Transport), true
-	run := &loadRun{Options: options, keyPrefix: rand.Text()[:8] + "-", hashSeed: maphash.MakeSeed(), httpClient: nodes.HTTPClient}
-	firms, err := run.connectFirms(ctx, nodes, manifest)
-	if err != nil {
+	run := &loadRun{Options: options}
+	if err := run.createApplications(ctx, nodes, manifest); err != nil {
 		return nil, err
 	}
-	if err := run.loadFirms(ctx, firms); err != nil {
+	if err := run.runApplications(ctx); err != nil {
 		return nil, err
 	}
-	if err := compareStreams(firms); err != nil {
-		return nil, err
-	}
-	return run.buildReport(firms, trust.GetLatestVerifier()), firms[0].checkLastProof(ctx)
+	return run.buildReport(trust.GetLatestVerifier()), cmp.Or(run.findViolation(), run.findMissingResult())
 }
 
-func (run *loadRun) connectFirms(ctx context.Context, nodes *client.Client, manifest *devnet.Manifest) (firms []*firm, err error) {
+func (run *loadRun) createApplications(ctx context.Context, nodes *client.Client, manifest *devnet.Manifest) error {
 	members := slices.DeleteFunc(slices.Clone(manifest.Members), func(member devnet.Member) bool { return member.GatewayURL == "" })
 	if len(members) == 0 {
-		return nil, errors.New("no member has a gateway_url, expected the manifest of laketon devnet --gateways")
+		return errors.New("no member has a gateway_url, expected the manifest of laketon devnet --gateways")
 	}
-	for index, member := range members {
-		f := &firm{run: run, member: member, rate: run.Rate * ComputeShare(index, len(members)), phase: float64(index) / float64(len(members))}
-		f.entryCount = f.countDueEntries(run.Warmup + run.Duration)
-		if f.token, err = config.LoadToken(member.TokenFile); err != nil {
-			return nil, err
+	keyPrefix := rand.Text()[:8] + "-"
+	run.records = make(entrymeter.Applications, len(members))
+	for index, schedule := range entrymeter.BuildSchedules(&run.EntryLoad, len(members), run.Warmup+run.Duration) {
+		application := &Application{
+			Member: members[index], Nodes: nodes, Schedule: schedule, Sizes: run.Sizes, KeyPrefix: keyPrefix,
+			WriteRecord: func(entries history.Entries) { run.addRecord(index, &entries) },
 		}
-		if f.gateway, err = nodes.NewGateway(member.GatewayURL, f.token); err != nil {
-			return nil, err
+		if err := application.connectGateway(); err != nil {
+			return err
 		}
-		status, err := f.gateway.GetStatus(ctx)
+		status, err := application.gateway.GetStatus(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("gateway of %s: %w", member.Name, err)
+			return fmt.Errorf("gateway of %s: %w", members[index].Name, err)
 		}
-		firms, run.firstBatch = append(firms, f), max(run.firstBatch, status.AppliedBatch+1)
+		run.applications, run.firstBatch = append(run.applications, application), max(run.firstBatch, status.AppliedBatch+1)
 	}
-	return firms, nil
+	return nil
 }
 
-// trailingBatchCount batches are read after the last entry, in which a duplicate would appear.
-const trailingBatchCount = 4
+func (run *loadRun) addRecord(index int, entries *history.Entries) {
+	record := history.Record{At: history.ReadClock(), Entries: entries}
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	run.records[index], run.hasProof = append(run.records[index], record), run.hasProof || entries.Proof != nil
+	if batch := entries.Streamed; batch != nil && len(batch.Own) > 0 {
+		run.lastEntryBatch = max(run.lastEntryBatch, batch.Batch)
+	}
+}
 
-// loadFirms returns nil once every stream has passed the last entry of every firm.
-func (run *loadRun) loadFirms(ctx context.Context, firms []*firm) error {
-	errComplete := errors.New("every stream is complete")
-	run.startedAt = time.Now()
+// runApplications returns once no result is missing, or after the drain timeout.
+func (run *loadRun) runApplications(ctx context.Context) error {
+	start := time.Now()
 	loadCtx, cancel := context.WithTimeout(ctx, run.Warmup+run.Duration+run.DrainTimeout)
 	defer cancel()
 	group, groupCtx := errgroup.WithContext(loadCtx)
-	// progress guards the fields of each firm that its stream changes.
-	var progress sync.RWMutex
-	for _, f := range firms {
-		group.Go(func() error { return f.postEntries(groupCtx) })
-		group.Go(func() error {
-			return fmt.Errorf("stream of %s: %w", f.member.Name, f.readStream(groupCtx, progress.RLocker()))
-		})
+	for _, application := range run.applications {
+		application.Start, application.FirstBatch = start, run.firstBatch
+		application.shown.Store(&streamPosition{nextBatch: run.firstBatch})
+		group.Go(func() error { return application.RecordEntries(groupCtx) })
 	}
-	group.Go(func() error {
-		return errors.Join(errComplete, devnet.PollUntil(groupCtx, func() bool {
-			progress.Lock()
-			defer progress.Unlock()
-			return findIncomplete(firms) == nil
-		}))
-	})
+	// findMissingResult reports a timeout of this poll.
+	_ = devnet.PollUntil(groupCtx, func() bool { return run.findMissingResult() == nil })
+	cancel()
 	err := group.Wait()
-	switch incomplete := findIncomplete(firms); {
-	case incomplete == nil && errors.Is(err, errComplete):
-		return nil
-	case incomplete != nil && ctx.Err() == nil && loadCtx.Err() != nil:
-		return fmt.Errorf("%w: %s after the load, the stream of %s has %d batches and %d of its %d entries",
-			ErrViolation, run.DrainTimeout, incomplete.member.Name, len(incomplete.batches), len(incomplete.latencies), incomplete.entryCount)
-	}
-	return err
+	run.observation = entrymeter.Period{Start: history.NewInstant(start), End: history.ReadClock()}
+	return cmp.Or(err, ctx.Err())
 }
 
-func findIncomplete(firms []*firm) *firm {
-	var lastBatch uint64
-	for _, f := range firms {
-		if lastBatch = max(lastBatch, f.lastEntry.Batch); len(f.latencies) < f.entryCount {
-			return f
+// findMissingResult returns nil if every stream has passed the last entry of every firm, and a proof has arrived.
+func (run *loadRun) findMissingResult() error {
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	for _, application := range run.applications {
+		shown, expectedCount := application.shown.Load(), application.Schedule.CountEntries()
+		if shown.entryCount < expectedCount || shown.nextBatch <= run.lastEntryBatch+trailingBatchCount {
+			return fmt.Errorf("%w: %s after the load, the stream of %s has %d batches and %d of its %d entries",
+				ErrViolation, run.DrainTimeout, application.Member.Name, shown.nextBatch-run.firstBatch, shown.entryCount, expectedCount)
 		}
 	}
-	for _, f := range firms {
-		if f.getNextBatch() <= lastBatch+trailingBatchCount {
-			return f
-		}
+	if !run.hasProof {
+		return fmt.Errorf("%w: %s after the load, no gateway has served a proof", ErrViolation, run.DrainTimeout)
 	}
 	return nil
+}
+
+// findViolation returns the first violation in the records of the ended run, or nil.
+func (run *loadRun) findViolation() (violation error) {
+	judge := func(isValid bool, format string, arguments ...any) {
+		if !isValid && violation == nil {
+			violation = fmt.Errorf("%w: %s", ErrViolation, fmt.Sprintf(format, arguments...))
+		}
+	}
+	run.records.CheckIdenticalStreams(run.firstBatch, judge)
+	run.records.CheckOrder(judge)
+	run.records.CheckAnswers(judge)
+	run.records.CheckProofs(judge)
+	return violation
 }

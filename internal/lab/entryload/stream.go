@@ -4,37 +4,29 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
-	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
-	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// ComputeShare returns the part of the load that the firm at index posts, which is proportional to 1/(index+1).
-func ComputeShare(index, firmCount int) float64 {
-	totalWeight := 0.0
-	for other := range firmCount {
-		totalWeight += 1 / float64(other+1)
-	}
-	return 1 / float64(index+1) / totalWeight
-}
-
-// buildData returns size incompressible bytes that differ for each seed and index.
-func buildData(seed uint64, index, size int) []byte {
-	random, data := rand.NewPCG(seed, uint64(index)), make([]byte, 0, size+8)
-	for len(data) < size {
-		data = binary.LittleEndian.AppendUint64(data, random.Uint64())
-	}
-	return data[:size]
-}
+const (
+	// maxLineSize holds the line of the largest entry.
+	maxLineSize = 256 << 10
+	// maxMemberFieldEnd bounds the offset in an entry's line at which the field member ends.
+	maxMemberFieldEnd = 128
+)
 
 func openStream(ctx context.Context, httpClient *http.Client, gatewayURL, token string, fromBatch uint64) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint(gatewayURL, "/v1/stream?from_batch=", fromBatch), nil)
@@ -51,29 +43,90 @@ func openStream(ctx context.Context, httpClient *http.Client, gatewayURL, token 
 	return response.Body, nil
 }
 
-// scanLines writes every line to linesHash, and passes on only the entries of member and the ends of
-// batches. Equal hashes show that the other firms have checked the rest. It returns only with an error.
-func scanLines(stream io.Reader, member protocol.MemberID, linesHash hash.Hash, handleLine func(line []byte, isBatch bool) error) error {
-	ownMarker, batchMarker := fmt.Appendf(nil, `"member":%d,`, member), []byte(`{"type":"batch"`)
-	const maxMarkerEnd = 128
-	for lines := bufio.NewReaderSize(stream, 256<<10); ; {
+// batchReader collects the lines of one batch. Every firm reads every line, so it decodes no JSON but the batch's last line.
+type batchReader struct {
+	*Application
+	linesHash *xxhash.Digest
+	own       []history.EntryRange
+	// lastOwnLine is the line of the last of own. The other buffers are reused for each line.
+	lastOwnLine, data, expectedText []byte
+}
+
+// recordStream hashes every line, and compares the firm's own entries with the posted ones. Equal hashes show that the other
+// firms have compared the rest. It returns only with an error.
+func (a *Application) recordStream(stream io.Reader) error {
+	reader := &batchReader{Application: a, linesHash: xxhash.New()}
+	batchMarker := []byte(`{"type":"batch"`)
+	memberMarker, keyMarker := fmt.Appendf(nil, `"member":%d,`, a.Member.ID), []byte(`"key":"`+a.KeyPrefix)
+	for lines := bufio.NewReaderSize(stream, maxLineSize); ; {
 		line, err := lines.ReadSlice('\n')
 		if err != nil {
 			return err
 		}
-		linesHash.Write(line)
-		if isBatch := bytes.HasPrefix(line, batchMarker); isBatch || bytes.Contains(line[:min(len(line), maxMarkerEnd)], ownMarker) {
-			if err := handleLine(line, isBatch); err != nil {
-				return fmt.Errorf("%w: %w", ErrViolation, err)
+		_, _ = reader.linesHash.Write(line) // It never fails.
+		if bytes.HasPrefix(line, batchMarker) {
+			if err := reader.recordBatch(line); err != nil {
+				return err
+			}
+		} else if bytes.Contains(line[:min(len(line), maxMemberFieldEnd)], memberMarker) {
+			if _, fromNumber, hasPrefix := bytes.Cut(line, keyMarker); hasPrefix {
+				reader.addOwnEntry(line, fromNumber)
 			}
 		}
 	}
 }
 
-func checkProof(ctx context.Context, gateway *client.Gateway, expected document.StreamEntry, timeout time.Duration) error {
-	proof, err := gateway.GetProof(ctx, expected.Batch, expected.Index, timeout)
+// addOwnEntry takes a line and its part after the key's prefix.
+func (reader *batchReader) addOwnEntry(line, fromNumber []byte) {
+	numberText, _, _ := bytes.Cut(fromNumber, []byte(`"`))
+	number, _ := strconv.Atoi(string(numberText))
+	reader.data = reader.appendData(reader.data[:0], number)
+	expected := append(strconv.AppendInt(reader.expectedText[:0], int64(number), 10), `","data":"`...)
+	reader.expectedText = append(hex.AppendEncode(expected, reader.data), '"')
+	if !bytes.HasPrefix(fromNumber, reader.expectedText) {
+		number = -1
+	}
+	if last := len(reader.own) - 1; last < 0 || reader.own[last].First < 0 || reader.own[last].First+reader.own[last].Count != number {
+		reader.own = append(reader.own, history.EntryRange{First: number})
+	}
+	reader.own[len(reader.own)-1].Count++
+	reader.lastOwnLine = append(reader.lastOwnLine[:0], line...)
+}
+
+func (reader *batchReader) recordBatch(line []byte) error {
+	var end document.StreamBatch
+	if err := json.Unmarshal(line, &end); err != nil {
+		return err
+	}
+	certifiedTime, err := time.Parse(time.RFC3339, end.Time)
+	if err != nil {
+		return err
+	}
+	position := streamPosition{end.Batch + 1, reader.shown.Load().entryCount}
+	for _, own := range reader.own {
+		position.entryCount = max(position.entryCount, own.First+own.Count)
+	}
+	if len(reader.own) > 0 {
+		var last document.StreamEntry
+		if err := json.Unmarshal(reader.lastOwnLine, &last); err != nil {
+			return err
+		}
+		channels.TrySend(reader.unproved, last)
+	}
+	reader.shown.Store(&position)
+	reader.writeRecord(history.Entries{Streamed: &history.EntryBatch{
+		Batch: end.Batch, Status: end.Status, CertifiedTime: history.NewInstant(certifiedTime), LinesHash: reader.linesHash.Sum64(), Own: reader.own,
+	}})
+	reader.own = nil
+	reader.linesHash.Reset()
+	return nil
+}
+
+func checkProof(ctx context.Context, gateway *client.Gateway, expected document.StreamEntry) error {
+	proof, err := gateway.GetProof(ctx, expected.Batch, expected.Index, proofTimeout)
 	if err == nil && (proof.Member != expected.Member || proof.Key != expected.Key || !bytes.Equal(proof.Data, expected.Data)) {
-		return fmt.Errorf("%w: the proof has member=%d key=%q, expected %d and %q with its posted data", ErrViolation, proof.Member, proof.Key, expected.Member, expected.Key)
+		return fmt.Errorf("%w: the proof has member=%d key=%q, expected %d and %q with its posted data",
+			ErrViolation, proof.Member, proof.Key, expected.Member, expected.Key)
 	}
 	return err
 }

@@ -80,11 +80,14 @@ type Expectation struct {
 	MaxSyncsPerSlot  float64 `json:"max_syncs_per_slot,omitempty"`
 	// MaxResidentMegabytes limits the peak memory of each of Members.
 	MaxResidentMegabytes int `json:"max_rss_mb,omitempty"`
+
+	EntryLimits
 }
 
 // Validate returns nil if the windows lie within a run of runDuration and the shares are at most 1.
 func (expectation *Expectation) Validate(runDuration Duration) error {
 	shares := []float64{expectation.MinServedShare, expectation.MinHonestServedShare, expectation.MinBatchShare, expectation.MinReceiptShare, expectation.MinSealedShare}
+	shares = append(shares, expectation.MinDeliveredShare)
 	switch {
 	case expectation.From < 0 || expectation.From >= expectation.GetEnd(runDuration) || expectation.To > runDuration:
 		return fmt.Errorf("expectation from=%s to=%s, expected a window within the run's duration=%s", expectation.From, expectation.To, runDuration)

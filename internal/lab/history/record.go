@@ -69,8 +69,8 @@ type Run struct {
 	HasDefaultLimits bool `json:"default_limits,omitempty"`
 	// Exercises names the promises for which the run must have a case.
 	Exercises []string `json:"exercises,omitempty"`
-	// MaxEntryP99, unless it is 0, limits the time from an entry's acknowledgement until its firm's stream shows it.
-	MaxEntryP99 Duration `json:"max_entry_p99,omitempty"`
+	// Entries is nil in a run without gateways.
+	Entries *EntryRun `json:"entries,omitempty"`
 	// RoundTrip and LossShare describe the worst path between members.
 	RoundTrip Duration `json:"round_trip,omitempty"`
 	LossShare float64  `json:"loss_share,omitempty"`
@@ -169,6 +169,8 @@ func (change *Change) MergeParameters(current protocol.Parameters) protocol.Para
 
 // Usage is the resource use of honest members from Start until Record.At. Its slices are parallel.
 type Usage struct {
+	// IsGateway selects the members' gateways instead of their nodes.
+	IsGateway bool                `json:"gateway,omitempty"`
 	Start     Instant             `json:"start"`
 	Members   []protocol.MemberID `json:"members"`
 	CPUMillis []int64             `json:"cpu_ms"`

@@ -107,10 +107,13 @@ func (statement *Statement) UnmarshalText(text []byte) error {
 type Histogram map[int64]int
 
 // AddLatency counts latency, or 0 if it is negative.
-func (histogram Histogram) AddLatency(latency time.Duration) {
+func (histogram Histogram) AddLatency(latency time.Duration) { histogram.AddLatencies(latency, 1) }
+
+// AddLatencies is like count calls of AddLatency.
+func (histogram Histogram) AddLatencies(latency time.Duration, count int) {
 	micros := max(latency.Microseconds(), 0)
 	step := int64(1) << max(bits.Len64(uint64(micros))-6, 0)
-	histogram[(micros+step-1)/step*step]++
+	histogram[(micros+step-1)/step*step] += count
 }
 
 // AddHistogram adds the counts of other.

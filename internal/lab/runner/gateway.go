@@ -1,10 +1,8 @@
 package runner
 
 import (
-	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,12 +10,14 @@ import (
 	"strings"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/internal/lab/entryload"
+	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/member"
 	"laketon.example/laketon/internal/lab/scenario"
 )
+
+// gatewayNameSuffix ends the name of a gateway in the manifest.
+const gatewayNameSuffix = "-gateway"
 
 // gatewayBootstrapCount is the number of honest gateways from which the others learn all addresses.
 const gatewayBootstrapCount = 4
@@ -76,7 +76,7 @@ func (s *supervisor) reconcileGateway() (err error) {
 			return err
 		}
 		entry := s.entry
-		entry.Name, entry.LogFile, entry.APIURL = entry.Name+"-gateway", filepath.Join(s.getDirectory(), "gateway.log"), s.getGatewayURL()
+		entry.Name, entry.LogFile, entry.APIURL = entry.Name+gatewayNameSuffix, filepath.Join(s.getDirectory(), "gateway.log"), s.getGatewayURL()
 		s.gatewayIndex = s.runner.addProcess(entry)
 	}
 	if s.gatewayProcess == nil {
@@ -108,27 +108,6 @@ func (s *supervisor) stopGateway(fault *scenario.Occurrence) error {
 	return nil
 }
 
-// startApplications drives the gateway of each honest member of this machine until ctx ends.
-func (r *runner) startApplications(ctx context.Context) {
-	honestMembers := r.listHonestMembers()
-	for _, s := range r.supervisors {
-		if index := slices.Index(honestMembers, s.entry.ID); index >= 0 && r.Plan.Gateways != nil {
-			r.clients.Go(func() {
-				if err := s.runApplication(ctx, r.Plan.Gateways.EntriesPerSecond*entryload.ComputeShare(index, len(honestMembers))); err != nil {
-					r.abort(fmt.Errorf("record entries: %w", err))
-				}
-			})
-		}
-	}
-}
-
-func (s *supervisor) runApplication(ctx context.Context, rate float64) error {
-	nodes, err := client.New(s.runner.trust, s.entry.APIURL)
-	if err != nil {
-		return err
-	}
-	nodes.HTTPClient.Transport, nodes.AllowsCleartextToken = new(http.Transport), true
-	application := &entryload.Application{Member: s.entry, Nodes: nodes, Rate: rate, Start: s.runner.Start, History: s.runner.history}
-	application.Member.GatewayURL = s.getGatewayURL()
-	return application.RecordEntries(ctx)
+func (r *runner) listGatewayProcesses() []devnet.Member {
+	return slices.DeleteFunc(r.listProcesses(), func(entry devnet.Member) bool { return !strings.HasSuffix(entry.Name, gatewayNameSuffix) })
 }

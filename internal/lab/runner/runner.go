@@ -3,7 +3,6 @@
 package runner
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -267,11 +266,11 @@ func (r *runner) runCluster(ctx context.Context, lastWriteAt time.Time) error {
 			r.abort(fmt.Errorf("record clients: %w", err))
 		}
 	})
-	r.clients.Go(func() { r.recordUsage(clientContext) })
+	r.clients.Go(func() { r.recordUsage(clientContext, false) })
 	r.startApplications(clientContext)
 	err := r.runTimeline(clientContext, steps)
 	if err == nil {
-		err = devnet.SleepFor(ctx, time.Until(r.Start.Add(r.Plan.Duration+drainDuration)))
+		err = devnet.SleepFor(ctx, time.Until(r.Start.Add(r.Plan.Duration+r.getDrainDuration())))
 	}
 	stopClients()
 	r.clients.Wait()
@@ -316,7 +315,7 @@ func (r *runner) recordRun() error {
 		Name: r.Plan.Name, Seed: r.Plan.Seed, Genesis: genesis, Byzantine: r.Plan.Liars, Shipped: r.assignment.shipped, Sites: r.Plan.Sites,
 		Start: history.NewInstant(r.Start), Duration: history.Duration(r.Plan.Duration), Expectations: r.Plan.Expectations,
 		HasDefaultLimits: r.Plan.HasDefaultLimits, Exercises: r.Plan.Exercises, RoundTrip: roundTrip, LossShare: lossShare,
-		MaxEntryP99: cmp.Or(r.Plan.Gateways, new(scenario.Gateways)).MaxEntryP99,
+		Entries: r.Plan.Entries,
 	}})
 	return nil
 }

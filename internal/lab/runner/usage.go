@@ -12,14 +12,18 @@ import (
 // A run has at most maxUsageSampleCount samples, of whole seconds.
 const maxUsageSampleCount = 100
 
-// recordUsage records the CPU time and memory of this machine's honest members until ctx ends.
-func (r *runner) recordUsage(ctx context.Context) {
+// recordUsage records the CPU time and memory of this machine's honest nodes, or of their gateways, until ctx ends.
+func (r *runner) recordUsage(ctx context.Context, isGateway bool) {
 	interval := (r.Plan.Duration / maxUsageSampleCount).Truncate(time.Second) + time.Second
 	var previousAt history.Instant
 	previousCPU := make(map[int]time.Duration)
 	for offset := max(time.Since(r.Start), 0); devnet.SleepFor(ctx, time.Until(r.Start.Add(offset))) == nil; offset += interval {
-		usage := &history.Usage{Start: previousAt}
-		for _, entry := range r.listProcesses()[:len(r.supervisors)] {
+		usage := &history.Usage{Start: previousAt, IsGateway: isGateway}
+		processes := r.listProcesses()[:len(r.supervisors)]
+		if isGateway {
+			processes = r.listGatewayProcesses()
+		}
+		for _, entry := range processes {
 			if cpu, residentBytes, isRunning := measure.ReadPeakUsage(entry.ProcessID); isRunning && !entry.IsByzantine {
 				usage.Members = append(usage.Members, entry.ID)
 				usage.CPUMillis = append(usage.CPUMillis, (cpu - previousCPU[entry.ProcessID]).Round(time.Millisecond).Milliseconds())

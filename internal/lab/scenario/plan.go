@@ -60,6 +60,7 @@ type Plan struct {
 	Load         load.Config
 	Expectations []history.Expectation
 	Gateways     *Gateways
+	Entries      *history.EntryRun
 	// HasDefaultLimits and Exercises are as in [history.Run].
 	HasDefaultLimits bool
 	Exercises        []string
