@@ -136,7 +136,11 @@ func TestFindExactlyThePlantedEntryViolation(t *testing.T) {
 		test.plantViolation(f)
 		report := f.checkHistory()
 		assert.ElementsMatch(t, test.expected, report.ListViolations(), name)
-		assert.Subset(t, append(listNames(report.Promises, check.StatusPassed), test.expected...), entryPromises, name)
+		judged := append(listNames(report.Promises, check.StatusPassed), test.expected...)
+		if name == "no acknowledgement" {
+			judged = append(judged, "final_answers") // That promise has no case without an answer.
+		}
+		assert.Subset(t, judged, entryPromises, name)
 	}
 }
 
