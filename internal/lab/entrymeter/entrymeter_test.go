@@ -22,18 +22,19 @@ var recordDay = history.EntryLoad{
 func TestSchedulesHaveTheRatesAndSharesOfTheLoad(t *testing.T) {
 	schedules := entrymeter.BuildSchedules(&recordDay, 300, 180*time.Second)
 	for _, test := range []struct {
-		start                       time.Duration
+		startSeconds                int
 		expectedRate, expectedShare float64
 	}{{1, 25000, 0.27}, {13, 25000 * 0.73 / 0.55, 0.45}, {61, 50000, 0.27}, {74, 50000 * 0.73 / 0.55, 0.45}, {140, 0, 0}, {180, 0, 0}} {
 		countEntries := func(schedule *entrymeter.Schedule) int {
-			return schedule.CountDueEntries((test.start+1)*time.Second) - schedule.CountDueEntries(test.start*time.Second)
+			start := time.Duration(test.startSeconds) * time.Second
+			return schedule.CountDueEntries(start+time.Second) - schedule.CountDueEntries(start)
 		}
 		total := 0
 		for _, schedule := range schedules {
 			total += countEntries(schedule)
 		}
-		require.InDelta(t, test.expectedRate, total, 30, test.start)
-		require.InDelta(t, test.expectedShare*test.expectedRate, countEntries(schedules[0]), 2, test.start)
+		require.InDelta(t, test.expectedRate, total, 30, test.startSeconds)
+		require.InDelta(t, test.expectedShare*test.expectedRate, countEntries(schedules[0]), 2, test.startSeconds)
 	}
 }
 
