@@ -16,6 +16,7 @@ func newGatewayCommand() *cobra.Command {
 	var behaviours []string
 	var coalitionIDs []uint
 	var hasVolatileDisk bool
+	var diskFaultsFile string
 	command := cli.NewGatewayCommand(func(options *gateway.Config) error {
 		var coalition []protocol.MemberID
 		for _, id := range coalitionIDs {
@@ -27,6 +28,9 @@ func newGatewayCommand() *cobra.Command {
 		if hasVolatileDisk {
 			options.Testing.FaultHook = member.TrackUnsyncedAppend
 		}
+		if diskFaultsFile != "" {
+			options.Testing.FaultHook = member.AddGatewayDiskFaults(diskFaultsFile, options.Testing.FaultHook)
+		}
 		return errors.Join(gatewayadversary.ValidateBehaviours(behaviours), member.ForgetUnsyncedAppends(options.DataDirectory))
 	})
 	command.Short, command.Long = "Run one gateway of a scenario", `Gateway runs the product's gateway with the faults that "run" and "host" assign to its member.`
@@ -35,5 +39,6 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringSliceVar(&behaviours, "behaviours", nil, "`names` of Byzantine behaviours, which take turns by batch")
 	flags.UintSliceVar(&coalitionIDs, "coalition", nil, "`ids` of all lying members")
 	flags.BoolVar(&hasVolatileDisk, "volatile-disk", false, "track unsynced writes for a simulated power loss")
+	flags.StringVar(&diskFaultsFile, "disk-faults", "", "the `file` that says whether the disk is slow or full")
 	return command
 }

@@ -96,7 +96,9 @@ func (c *entryChecker) checkCompleteness(result *Result) {
 	}
 	connected := slices.DeleteFunc(slices.Clone(c.applications), func(records []history.Record) bool {
 		member := records[0].Entries.Member
-		return records[0].At < latestStarts[member] || set.FindMember(member) == nil || uniteSpans(c.listAbsences(member), c.faults.listFaults(member, history.FaultImpaired, history.FaultSignerDown), c.faults.partitioned).overlaps(grace)
+		faults := c.faults.listFaults(member, history.FaultImpaired, history.FaultSignerDown, history.FaultGatewayStopped)
+		isDisturbed := uniteSpans(c.listAbsences(member), faults, c.faults.partitioned).overlaps(grace)
+		return records[0].At < latestStarts[member] || set.FindMember(member) == nil || isDisturbed
 	})
 	if len(connected) < protocol.ComputeStorerThreshold(len(set.Members)) {
 		return

@@ -42,7 +42,7 @@ func (c *entryChecker) createMeter() {
 
 // listGatewayOutages returns when a fault kept the gateway of member from following the stream.
 func (c *availability) listGatewayOutages(member protocol.MemberID) spans {
-	return c.faults.listOutages(member)
+	return uniteSpans(c.faults.listOutages(member), c.faults.listFaults(member, history.FaultGatewayStopped))
 }
 
 // computeEntryFigures returns nil for a run without gateways. members selects only the gateways whose resources count.

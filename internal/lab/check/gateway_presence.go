@@ -45,7 +45,8 @@ func (c *gatewayPresence) mayStandOut(member protocol.MemberID, header *certifie
 	if len(c.streamedAt) == 0 {
 		return false
 	}
-	outages, isExcused := c.faults.listOutages(member), header.Batch <= maxAge
+	outages := uniteSpans(c.listGatewayOutages(member), c.faults.listFaults(member, history.FaultGatewaySlowDisk))
+	isExcused := header.Batch <= maxAge
 	for age := uint64(1); age <= maxAge && age < header.Batch; age++ {
 		stored := c.byBatch[header.Batch-age]
 		if stored == nil {

@@ -5,6 +5,12 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
+// FaultGatewayStopped is a gateway that is down or has a full disk, while its node runs.
+const FaultGatewayStopped FaultKind = "gateway_stopped"
+
+// FaultGatewaySlowDisk excuses no latency, but may keep a gateway from storing a batch in time.
+const FaultGatewaySlowDisk FaultKind = "gateway_slow_disk"
+
 // Entries is what the application of an honest Member sent to its gateway or got from it. One of PostedCount, AcknowledgedCount,
 // Streamed and Proof is set. The application numbers its entries from 0, and posts them in that order.
 type Entries struct {

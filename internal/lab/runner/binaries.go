@@ -28,7 +28,7 @@ func (options *Options) needsLabBinary(id protocol.MemberID) bool {
 		isFiltered := fault.IsOneWay || fault.Action.IsDroppingPackets() && !options.HasRouter
 		return !fault.IsExternal && (isFiltered || fault.Action.IsInProcess()) && fault.MayAffectMember(id)
 	}
-	return slices.Contains(plan.Liars, id) || slices.Contains(plan.FaultyDiskMembers, id) ||
+	return slices.Contains(plan.Liars, id) || slices.Contains(plan.FaultyDiskMembers, id) || plan.HasGatewayDiskFault(id) ||
 		plan.Bursts.Share > 0 && !options.HasRouter || slices.ContainsFunc(plan.Occurrences, isInProcess)
 }
 

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/member"
 	"laketon.example/laketon/internal/lab/scenario"
 )
@@ -54,6 +56,9 @@ func (s *supervisor) buildGatewayCommand() []string {
 	} else if slices.Contains(r.Plan.VolatileDiskMembers, s.entry.ID) {
 		command = append(command, "--volatile-disk")
 	}
+	if r.Plan.HasGatewayDiskFault(s.entry.ID) {
+		command = append(command, "--disk-faults", s.getGatewayDiskFaultsFile())
+	}
 	if s.entry.IsByzantine {
 		command = append(command, "--behaviours="+strings.Join(r.Plan.Gateways.Behaviours, ","))
 		for _, id := range r.Plan.Liars {
@@ -79,20 +84,44 @@ func (s *supervisor) reconcileGateway() (err error) {
 		entry.Name, entry.LogFile, entry.APIURL = entry.Name+gatewayNameSuffix, filepath.Join(s.getDirectory(), "gateway.log"), s.getGatewayURL()
 		s.gatewayIndex = s.runner.addProcess(entry)
 	}
-	if s.gatewayProcess == nil {
+	if err := s.publishGatewayDiskFaults(); err != nil {
+		return err
+	}
+	isKilled := s.hasFault(scenario.Action.IsStoppingGatewayAlone)
+	s.recordState(history.FaultGatewayStopped, isKilled || s.hasAction(scenario.ActionGatewayFullDisk))
+	if s.gatewayProcess == nil && !isKilled {
 		s.gatewayProcess, err = s.runner.startProcess(s.gatewayIndex, s.buildGatewayCommand())
 	}
 	s.gatewayProcess.setSuspended(causePause, s.hasAction(scenario.ActionPause))
 	return err
 }
 
+func (s *supervisor) getGatewayDiskFaultsFile() string {
+	return filepath.Join(s.getDirectory(), "gateway-disk-faults.json")
+}
+
+// publishGatewayDiskFaults writes the faults in force, unless they are those of the last call.
+func (s *supervisor) publishGatewayDiskFaults() error {
+	faults := member.GatewayDiskFaults{IsFull: s.hasAction(scenario.ActionGatewayFullDisk)}
+	for _, fault := range s.faults {
+		if fault.Action == scenario.ActionGatewaySlowDisk {
+			faults.SyncDelay += time.Duration(fault.Delay)
+		}
+	}
+	if !s.runner.Plan.HasGatewayDiskFault(s.entry.ID) || s.gatewayDiskFaults != nil && *s.gatewayDiskFaults == faults {
+		return nil
+	}
+	s.gatewayDiskFaults = &faults
+	return faults.WriteFile(s.getGatewayDiskFaultsFile())
+}
+
 func (s *supervisor) getGatewayURL() string {
 	return "http://" + s.runner.shiftToGateway(s.runner.Addresses[s.entry.ID].API)
 }
 
-// stopGateway kills the gateway for a fault that stops the member, and applies that to its files.
+// stopGateway kills the gateway for a fault that stops it or the member, and applies that to its files.
 func (s *supervisor) stopGateway(fault *scenario.Occurrence) error {
-	if s.gatewayIndex == 0 || !fault.Action.IsStopping() {
+	if s.gatewayIndex == 0 || !fault.Action.IsStopping() && !fault.Action.IsStoppingGatewayAlone() {
 		return nil
 	}
 	stopProcess(&s.gatewayProcess, 0)
@@ -100,7 +129,7 @@ func (s *supervisor) stopGateway(fault *scenario.Occurrence) error {
 	switch directory := filepath.Join(s.getDirectory(), name); fault.Action {
 	case scenario.ActionPowerLoss:
 		return member.TearUnsyncedAppends(s.getDirectory())
-	case scenario.ActionEmptyDisk:
+	case scenario.ActionEmptyDisk, scenario.ActionGatewayEmptyDisk:
 		return os.RemoveAll(directory)
 	case scenario.ActionOldDisk:
 		return replaceTree(filepath.Join(s.getBackupDirectory(fault.BackupAt), name), directory)

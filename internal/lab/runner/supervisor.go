@@ -46,6 +46,8 @@ type supervisor struct {
 	process, secondProcess, signerProcess, gatewayProcess *child
 	// signerIndex and gatewayIndex are positions in the manifest, or 0 before the first start.
 	signerIndex, gatewayIndex int
+	// gatewayDiskFaults is what the gateway's file says, or nil.
+	gatewayDiskFaults *member.GatewayDiskFaults
 	// faults holds the faults in force.
 	faults []*scenario.Occurrence
 	// hasFailedWrite lasts until the next start, because a node stops signing after a failed write or sync.

@@ -36,6 +36,14 @@ const (
 	ActionSignerPause     Action = "signer_pause"
 )
 
+// The actions on a member's gateway alone. Its node runs on.
+const (
+	ActionGatewayKill      Action = "gateway_kill"
+	ActionGatewayEmptyDisk Action = "gateway_empty_disk"
+	ActionGatewaySlowDisk  Action = "gateway_slow_disk"
+	ActionGatewayFullDisk  Action = "gateway_full_disk"
+)
+
 // The actions that a member's process applies to itself.
 const (
 	ActionClockStep     Action = "clock_step"
@@ -71,34 +79,38 @@ const (
 
 // actionKeys lists the keys that each action accepts, besides those of its timing.
 var actionKeys = map[Action][]string{
-	ActionRotateKeys:      {"target"},
-	ActionRemove:          {"target"},
-	ActionReinstate:       {"target"},
-	ActionSetParameters:   {"parameters"},
-	ActionSignerKill:      {"target"},
-	ActionSignerPowerLoss: {"target"},
-	ActionSignerPause:     {"target"},
-	ActionKill:            {"target"},
-	ActionPause:           {"target", "external"},
-	ActionStall:           {"target", "mean_interval", "min_stall", "max_stall", "tail_index"},
-	ActionRestart:         {"target"},
-	ActionEmptyDisk:       {"target", "both_vote_logs"},
-	ActionOldDisk:         {"target", "both_vote_logs", "backup_at"},
-	ActionPowerLoss:       {"target", "external"},
-	ActionSecondProcess:   {"target", "side"},
-	ActionCPULimit:        {"target", "cpu_share", "cpu_period", "ramp"},
-	ActionSlowNetwork:     {"factor", "ramp"},
-	ActionUpgrade:         {"target"},
-	ActionBlockedUDP:      {"target"},
-	ActionLinkDelay:       {"target", "delay", "external"},
-	ActionBandwidthLimit:  {"target", "megabits_per_second", "external"},
-	ActionClockStep:       {"target", "offset", "spread"},
-	ActionPartition:       {"sides", "one_way", "external"},
-	ActionSlowDisk:        {"target", "delay", "ramp"},
-	ActionBlockedDisk:     {"target"},
-	ActionFailingFsync:    {"target"},
-	ActionFullDisk:        {"target"},
-	ActionSetBehaviours:   {"target", "behaviours"},
+	ActionRotateKeys:       {"target"},
+	ActionRemove:           {"target"},
+	ActionReinstate:        {"target"},
+	ActionSetParameters:    {"parameters"},
+	ActionSignerKill:       {"target"},
+	ActionSignerPowerLoss:  {"target"},
+	ActionSignerPause:      {"target"},
+	ActionGatewayKill:      {"target"},
+	ActionGatewayEmptyDisk: {"target"},
+	ActionGatewaySlowDisk:  {"target", "delay"},
+	ActionGatewayFullDisk:  {"target"},
+	ActionKill:             {"target"},
+	ActionPause:            {"target", "external"},
+	ActionStall:            {"target", "mean_interval", "min_stall", "max_stall", "tail_index"},
+	ActionRestart:          {"target"},
+	ActionEmptyDisk:        {"target", "both_vote_logs"},
+	ActionOldDisk:          {"target", "both_vote_logs", "backup_at"},
+	ActionPowerLoss:        {"target", "external"},
+	ActionSecondProcess:    {"target", "side"},
+	ActionCPULimit:         {"target", "cpu_share", "cpu_period", "ramp"},
+	ActionSlowNetwork:      {"factor", "ramp"},
+	ActionUpgrade:          {"target"},
+	ActionBlockedUDP:       {"target"},
+	ActionLinkDelay:        {"target", "delay", "external"},
+	ActionBandwidthLimit:   {"target", "megabits_per_second", "external"},
+	ActionClockStep:        {"target", "offset", "spread"},
+	ActionPartition:        {"sides", "one_way", "external"},
+	ActionSlowDisk:         {"target", "delay", "ramp"},
+	ActionBlockedDisk:      {"target"},
+	ActionFailingFsync:     {"target"},
+	ActionFullDisk:         {"target"},
+	ActionSetBehaviours:    {"target", "behaviours"},
 }
 
 // IsDiskFault reports whether action makes the reads and writes of a running member slow or fail.
@@ -264,7 +276,7 @@ func (fault *Fault) validateKeys() error {
 		return fmt.Errorf("factor=%g, expected more than 1 and at most %d", fault.Factor, maxDelayFactor)
 	case fault.Action == ActionBandwidthLimit && fault.MegabitsPerSecond <= 0:
 		return fmt.Errorf("megabits_per_second=%g, expected a positive rate", fault.MegabitsPerSecond)
-	case (fault.Action == ActionSlowDisk || fault.Action == ActionLinkDelay) && fault.Delay <= 0:
+	case slices.Contains(allowed, "delay") && fault.Delay <= 0:
 		return fmt.Errorf("delay=%s, expected a positive duration", fault.Delay)
 	case fault.Action == ActionClockStep && fault.Offset == 0 && fault.Spread == 0:
 		return errors.New("offset and spread are both missing, expected at least one")
@@ -330,7 +342,8 @@ func (b *planBuilder) expandFault(fault Fault) ([]Occurrence, error) {
 	}
 	b.scaleTimes(&fault.At, &fault.Until, &fault.BackupAt, &fault.Ramp)
 	at, until, duration := time.Duration(fault.At), time.Duration(max(fault.Until, fault.At+1)), time.Duration(fault.Duration)
-	if duration == 0 && fault.Action != ActionSignerPowerLoss && (!fault.Action.IsStopping() || fault.Action == ActionKill) {
+	restartsAtOnce := fault.Action == ActionSignerPowerLoss || fault.Action == ActionGatewayEmptyDisk
+	if duration == 0 && !restartsAtOnce && (!fault.Action.IsStopping() || fault.Action == ActionKill) {
 		duration = Never
 	}
 	var occurrences []Occurrence

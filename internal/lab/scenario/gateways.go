@@ -27,7 +27,12 @@ type Gateways struct {
 
 func (b *planBuilder) resolveGateways() error {
 	gateways := b.scenario.Gateways
+	hasGatewayFault := slices.ContainsFunc(b.plan.Occurrences, func(fault Occurrence) bool {
+		return fault.Action.IsStoppingGatewayAlone() || fault.Action.IsGatewayDiskFault()
+	})
 	switch {
+	case gateways == nil && hasGatewayFault:
+		return errors.New("a fault applies to gateways, expected the key gateways")
 	case gateways == nil:
 		return nil
 	case !b.plan.Parameters.HasGateway() || gateways.EntriesPerSecond <= 0:
@@ -63,6 +68,21 @@ func (b *planBuilder) resolveEntries(gateways *Gateways) (err error) {
 	}
 	b.plan.Entries = entries
 	return nil
+}
+
+// IsStoppingGatewayAlone reports whether action ends its members' gateways, which start again when the fault ends, and not their nodes.
+func (action Action) IsStoppingGatewayAlone() bool {
+	return action == ActionGatewayKill || action == ActionGatewayEmptyDisk
+}
+
+// IsGatewayDiskFault reports whether action makes the writes of a running gateway slow or fail.
+func (action Action) IsGatewayDiskFault() bool {
+	return action == ActionGatewaySlowDisk || action == ActionGatewayFullDisk
+}
+
+// HasGatewayDiskFault reports whether the disk of the gateway of member id may be slow or full at some time.
+func (plan *Plan) HasGatewayDiskFault(id protocol.MemberID) bool {
+	return slices.ContainsFunc(plan.Occurrences, func(fault Occurrence) bool { return fault.Action.IsGatewayDiskFault() && fault.MayAffectMember(id) })
 }
 
 // partitionsGateways reports whether a partition must apply to gateways, which filter no packets themselves.
