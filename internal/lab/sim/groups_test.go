@@ -34,6 +34,20 @@ func listCollectors(s *Simulation) (collectors []*member) {
 	return collectors
 }
 
+// assignLiars makes liarCount liars in a simulation that has none: lyingCollectors, and the last other members of the coordinator order.
+func assignLiars(s *Simulation, liarCount int, lyingCollectors []*member) {
+	collectors, liars := listCollectors(s), lyingCollectors
+	for _, id := range slices.Backward(s.verifier.ComputeCoordinatorOrder(s.verifier.BuildGenesisHeader())) {
+		if !slices.Contains(collectors, s.members[id]) {
+			liars = append(liars, s.members[id])
+		}
+	}
+	s.scenario.LiarCount = liarCount
+	for _, m := range liars[:liarCount] {
+		m.isLiar, s.coalition.keys[m.id] = true, m.keys
+	}
+}
+
 // startWithLyingCollectors leaves honestCount collectors of each group honest. The rest of the f liars are last in the coordinator order.
 func startWithLyingCollectors(t *testing.T, scenario Scenario, honestCount int) *Simulation {
 	s, honestCounts := New(scenario), make(map[int]int)
@@ -43,15 +57,7 @@ func startWithLyingCollectors(t *testing.T, scenario Scenario, honestCount int) 
 		honestCounts[group]++
 		return honestCounts[group] <= honestCount
 	})
-	for _, id := range slices.Backward(s.verifier.ComputeCoordinatorOrder(s.verifier.BuildGenesisHeader())) {
-		if !slices.Contains(collectors, s.members[id]) {
-			liars = append(liars, s.members[id])
-		}
-	}
-	s.scenario.LiarCount = protocol.ComputeFaultLimit(scenario.MemberCount)
-	for _, m := range liars[:s.scenario.LiarCount] {
-		m.isLiar, s.coalition.keys[m.id] = true, m.keys
-	}
+	assignLiars(s, protocol.ComputeFaultLimit(scenario.MemberCount), liars)
 	s.runFor(4*time.Second + s.getPeriod()/2)
 	requireNoViolation(t, s)
 	return s

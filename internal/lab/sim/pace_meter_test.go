@@ -22,6 +22,7 @@ type paceMeter struct {
 	isArchiveSyncTimed bool
 	// members is indexed by id, and nil for a member that does not count.
 	members []*meteredMember
+	phases  phaseRecorder
 }
 
 type meteredMember struct {
@@ -44,6 +45,7 @@ func (m *meteredMember) getOutageEnd() time.Duration {
 func newPaceMeter(s *Simulation, slotCount int, isCounted func(*member) bool) *paceMeter {
 	firstSlot := int(s.now/s.getPeriod()) + 1
 	meter := &paceMeter{simulation: s, report: newPaceReport(), firstSlot: firstSlot, endSlot: firstSlot + slotCount, members: make([]*meteredMember, len(s.members))}
+	meter.phases = make(phaseRecorder)
 	for _, m := range s.listMembers(func(m *member) bool { return m.isHonest() && isCounted(m) }) {
 		meter.members[m.id] = &meteredMember{member: m, nextSlot: firstSlot, deliveredAt: meter.getSlotStart(firstSlot), servedAt: s.now, waits: make(histogram)}
 	}
@@ -74,6 +76,7 @@ func (meter *paceMeter) runSlots() *paceReport {
 	s.runFor(meter.getSlotStart(meter.firstSlot) - s.now)
 	s.onTimeRequest = meter.recordTimeRequest
 	s.network.onSend = func(sender *process, message *wire.Message, size, recipientCount int) {
+		meter.phases.recordSend(sender, message)
 		if sender.isHonest() {
 			report.messageCounts[getMessageKind(message)] += recipientCount
 			report.byteCount += size * recipientCount
@@ -97,6 +100,7 @@ func (meter *paceMeter) runSlots() *paceReport {
 	for _, committed := range s.oracle.chain[1:] {
 		if meter.isMeasured(committed.header) {
 			meter.recordBatch(committed)
+			meter.recordPhases(committed)
 		}
 	}
 	for _, slot := range slices.Sorted(maps.Keys(report.lateCounts)) {

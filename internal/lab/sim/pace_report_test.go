@@ -54,6 +54,8 @@ type paceReport struct {
 	// lateCounts counts the members that one run did not serve, by slot.
 	lateCounts map[int]int
 	lateSlots  []string
+	// retries describes each batch that took more than one round.
+	retries []string
 	// eventCounts holds the simulation's counts.
 	eventCounts map[string]int
 	// latencies and totals hold the companion figures by name.
@@ -131,6 +133,7 @@ func (report *paceReport) addReport(other *paceReport) {
 	report.lyingBatchCount += other.lyingBatchCount
 	report.byteCount += other.byteCount
 	report.maxGap, report.lateSlots = max(report.maxGap, other.maxGap), append(report.lateSlots, other.lateSlots...)
+	report.retries = append(report.retries, other.retries...)
 	report.worstMemberWait = max(report.worstMemberWait, other.worstMemberWait)
 	report.maxCPUTime = max(report.maxCPUTime, other.maxCPUTime)
 	report.noteBusiest(other.busiestRole, other.busiest)

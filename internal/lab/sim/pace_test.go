@@ -25,6 +25,7 @@ var (
 	pacePeriod        = flag.Duration("period", 0, "TestPace: period")
 	paceVersion       = flag.Int("format-version", 2, "version of the member set; 1 has no lead, declared round trip or sites")
 	paceLead          = flag.Duration("lead", -1, "round lead; a negative value selects the default for the declared round trip")
+	paceSealLag       = flag.Uint("seal-lag", 0, "TestPace: seal lag")
 	paceRoundTrip     = flag.Duration("max-round-trip", 0, "TestPace: declared round trip; 0 selects the longest one before any slowdown")
 	hasSixSites       = flag.Bool("six-sites", false, "TestPace: run the case at six sites")
 	hasImpairments    = flag.Bool("impairments", true, "TestPace: give a fifth of the members at six sites a slow machine or a wrong clock")
@@ -68,7 +69,11 @@ type paceCase struct {
 	packetLossRate, burstRate float64
 	// roundTripFactor, unless 0, is the default of -trip-factor.
 	roundTripFactor float64
-	editScenario    func(*Scenario)
+	// These are the defaults of -stall-interval, -settle, -muted and -lying-site.
+	stallInterval, settleTime time.Duration
+	areLiarsMuted             bool
+	lyingSite                 string
+	editScenario              func(*Scenario)
 	// injectFault, if set, is called in the first measured slot, and then after each faultInterval unless that is 0.
 	injectFault   func(*paceMeter)
 	faultInterval time.Duration
@@ -175,6 +180,7 @@ func (selected *paceCase) buildScenario(seed uint64, memberCount int) Scenario {
 	}
 	scenario.Behaviours = strings.Split(cmp.Or(behaviour, "silence"), ",")
 	scenario.AreProofsShared = selected.behaviour == adversary.All || behaviour == adversary.All
+	scenario.AreLiarSealsWithheld = *paceUnsealed
 	if *paceLyingRun >= 0 {
 		scenario.LyingCoordinatorCount = paceLyingRun
 	}
@@ -190,6 +196,7 @@ func (selected *paceCase) buildScenario(seed uint64, memberCount int) Scenario {
 			parameters.RoundLeadMillis = uint32(paceLead.Milliseconds())
 		}
 	}
+	parameters.SealLag = cmp.Or(uint32(*paceSealLag), parameters.SealLag)
 	return scenario
 }
 
@@ -240,12 +247,12 @@ func (selected *paceCase) measureRun(t *testing.T, scenario Scenario, slotCount 
 	if scenario.LyingCoordinatorCount != nil {
 		scenario.Behaviours = nil
 	}
-	s := New(scenario)
+	s := newWithLyingSite(scenario, cmp.Or(*paceLyingSite, selected.lyingSite))
 	if *tracedSlot > 0 {
 		s.schedule(time.Duration(*tracedSlot-1)*s.getPeriod(), func() { s.Trace = os.Stdout })
 		s.schedule(time.Duration(*tracedSlot+*tracedCount)*s.getPeriod(), func() { s.Trace = nil })
 	}
-	s.runFor(paceWarmUp)
+	selected.runWarmUp(s)
 	if scenario.LyingCoordinatorCount != nil {
 		setBehaviours(t, s, lies...)
 	}
@@ -261,6 +268,9 @@ func (selected *paceCase) measureRun(t *testing.T, scenario Scenario, slotCount 
 	}
 	selected.scheduleSlowdown(s)
 	scheduleSteal(s, *paceStealShare)
+	if *paceProposalDelay > 0 {
+		delayProposals(s, *paceProposalDelay)
+	}
 	meter.sampleWorkloads()
 	meter.sampleProofs()
 	report := meter.runSlots()
@@ -292,7 +302,7 @@ func TestPace(t *testing.T) {
 			for _, report := range reports {
 				total.addReport(report)
 			}
-			t.Logf("%s: %s", selected.name, total)
+			t.Logf("%s: %s\n%s", selected.name, total, total.describePhases())
 		})
 	}
 }

@@ -367,7 +367,7 @@ func (p *process) handleLogError(err error) {
 // scheduleSeal acts as the leader's application, which may be late, absent or submit two digests.
 func (p *process) scheduleSeal(header *protocol.Header) {
 	s := p.simulation
-	if header.Leader != p.id {
+	if header.Leader != p.id || p.isLiar && s.scenario.AreLiarSealsWithheld {
 		return
 	}
 	sealCount := 1

@@ -57,6 +57,8 @@ type Scenario struct {
 	HasImpairments bool
 	// SealDelay, if set, is when every leader seals after its certificate. Otherwise leaders seal at random.
 	SealDelay time.Duration
+	// AreLiarSealsWithheld keeps liars from sealing.
+	AreLiarSealsWithheld bool
 	// MaxJobDelay bounds a further delay of each verification job.
 	MaxJobDelay time.Duration
 	// MaxSyncDelay bounds the duration of a vote log write.
