@@ -26,6 +26,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Group collectors](decisions/group-collectors.md)
 - [Frames of single nodes above 384 members](decisions/large-sets.md)
 - [Overload that costs only its share](decisions/overload.md)
+- [Silent collectors and coordinators](decisions/silent-collectors.md)
+- [Timeouts that cover the tail](decisions/steady-timeouts.md)
 
 ## Restarts and signers
 

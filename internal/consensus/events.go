@@ -17,6 +17,7 @@ import (
 func (e *Engine) HandleMessage(now Instant, from protocol.MemberID, message *wire.Message) {
 	e.setTime(now)
 	if sender := e.member.GetPeer(from); sender != e.member.Self && e.member.HaltReason != ReasonFork {
+		e.member.Activity.RecordActivity(sender)
 		if !e.hasOnlyRetiredSets() {
 			e.requester.NoteClaim(sender, message.Progress)
 		} else if _, isRequest := message.Body.(*wire.SyncRequest); !isRequest {
@@ -47,6 +48,7 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 	case *wire.Certificate, *wire.ComplaintCertificate, *wire.Chain:
 		if certificate, isSingle := body.(*wire.Certificate); isSingle {
 			e.requester.NoteCertificate(sender, certificate)
+			e.topology.RecordCertificateCopy(sender)
 		}
 		e.intake.HandleMessage(catchup.Received{Sender: sender, Body: body, IsExpected: e.distributor.isDistributing(sender)})
 	case *wire.RecoveryRequest:
@@ -241,6 +243,7 @@ func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount
 	}
 	isNewLink := processCount > 0 && processCount >= peer.ProcessCount
 	if peer.ProcessCount, peer.LinkChangedAt = processCount, now.Monotonic; isNewLink {
+		e.member.Activity.RecordActivity(peer)
 		e.recovery.HandleNewLink(peer)
 		e.topology.HandleNewLink(peer)
 		e.payload.Seals.OfferSeals(peer)

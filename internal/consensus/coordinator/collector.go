@@ -139,7 +139,7 @@ func (c *Collector) findBallot(statement protocol.Statement) *ballot {
 
 // HandleVote counts a vote, and reports whether its certificate is still needed. A retransmission costs no verification.
 func (c *Collector) HandleVote(sender *local.Peer, vote *wire.Vote) bool {
-	isSummed := vote.Statement.Type != typeComplaint && c.topology.NoteVote(sender)
+	isSummed := vote.Statement.Type != typeComplaint && c.topology.NoteVote(sender, vote.Statement.Type)
 	if isSummed {
 		c.group.noteSender(sender)
 	}

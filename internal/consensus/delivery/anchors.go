@@ -38,7 +38,8 @@ func (t *Topology) SendAnchor(isSuperseded, hasProposal func() bool, anchor *wir
 		// The coordinator's own copy follows a long fan-out, during which every member would ask for it.
 		isSuperseded = func() bool { return hasProposal() || isAnswered() }
 	}
-	if !t.BundlesAnchors() || !t.sender.UsesDatagrams(coordinator) || len(collectors) == 0 || slices.Contains(collectors, coordinator) {
+	hasCollectors := len(collectors) > 0 && !t.areCollectorsSilent()
+	if !t.BundlesAnchors() || !t.sender.UsesDatagrams(coordinator) || !hasCollectors || slices.Contains(collectors, coordinator) {
 		t.sender.SendUntil(isSuperseded, anchor, coordinator)
 		return
 	}

@@ -41,8 +41,10 @@ type peerState struct {
 	// servedEpoch is the epoch for which the peer has subscribed to this member, and subscribedEpoch the reverse.
 	servedEpoch, subscribedEpoch uint64
 	// voteRound is this member's round when the peer's latest vote arrived.
-	voteRound   uint64
-	isCollector bool
+	voteRound uint64
+	// foreignVoterEndRound is the first round in which the peer's latest prepare or commit vote from another group no longer counts.
+	foreignVoterEndRound uint64
+	isCollector          bool
 	// pushUntil ends the peer's subscription to this member as its relay.
 	pushUntil    time.Duration
 	answerPacers [answerKindCount]admission.Pacer
@@ -63,6 +65,7 @@ type Topology struct {
 	allCollectors, collectors, nearest []*local.Peer
 	fallback                           fallback
 	anchors                            anchorRoute
+	unanswered                         unansweredRounds
 	// Relays push certificates to this member, and this member pushes them to RelayTargets.
 	Relays, RelayTargets []*local.Peer
 	// everyone caches ListEveryone for one batch.
@@ -77,7 +80,7 @@ func NewTopology(member *local.Member, sender *Sender) *Topology {
 // StartSet forms the same groups, and draws the same distances from a member to its relays, at every member of the new set.
 func (t *Topology) StartSet() {
 	m := t.member
-	t.Relays, t.RelayTargets, t.fallback = nil, nil, fallback{}
+	t.Relays, t.RelayTargets, t.fallback, t.unanswered = nil, nil, fallback{}, unansweredRounds{}
 	if t.groups, t.group = NewGroups(m.Verifier.MemberSet), 0; m.Self.IsMember() {
 		t.group = t.groups.GetGroup(m.Self.Index)
 	}
@@ -248,12 +251,12 @@ func (t *Topology) ListServed() []*local.Peer {
 	// Each collector of a region begins with other members, so together they reach all in a fraction of one fan-out.
 	served := local.FilterPeers(t.groupMembers, t.isInReach)
 	t.member.Random.Shuffle(len(served), func(a, b int) { served[a], served[b] = served[b], served[a] })
-	return served
+	return append(served, local.FilterPeers(t.member.Others, t.isNearForeignVoter)...)
 }
 
 // IsServed reports whether ListServed holds peer.
 func (t *Topology) IsServed(peer *local.Peer) bool {
-	return t.IsCollector(t.member.Self) && t.isInReach(peer)
+	return t.IsCollector(t.member.Self) && (t.isInReach(peer) || t.isNearForeignVoter(peer))
 }
 
 func (t *Topology) isInReach(peer *local.Peer) bool {

@@ -39,10 +39,22 @@ func (deferred *deferredCopy) sendIfDue(sender *Sender) (isSent bool) {
 
 // fallback takes a member's votes to the coordinator if the collectors of some group fail.
 type fallback struct {
-	// vote is for the statement deferred, which becomes sent when the copy is.
-	vote           deferredCopy
-	deferred, sent protocol.Statement
+	// The commit vote of one round and the prepare vote of the next can be outstanding together.
+	prepare, commit deferredVote
 	bypass
+}
+
+// deferredVote is the copy of the vote for statement, which becomes sentStatement when the copy is sent.
+type deferredVote struct {
+	deferredCopy
+	statement, sentStatement protocol.Statement
+}
+
+func (state *fallback) getVote(voteType protocol.StatementType) *deferredVote {
+	if voteType == protocol.TypeCommit {
+		return &state.commit
+	}
+	return &state.prepare
 }
 
 // bypass sends a kind of message to the coordinator at once until directUntil, which was set directLength ahead in the epoch that begins with epochStart.
@@ -69,7 +81,7 @@ func (t *Topology) getFallbackDelay() time.Duration {
 // A member without datagrams repeats nothing, so it cannot wait to see its collectors fail.
 func (t *Topology) ListVoteRecipients(round uint64) []*local.Peer {
 	m, coordinator := t.member, t.member.GetPeer(t.member.GetCoordinator(round))
-	if t.HasGroups() && t.sender.UsesDatagrams(coordinator) && m.Now.Monotonic >= t.fallback.directUntil {
+	if t.HasGroups() && t.sender.UsesDatagrams(coordinator) && m.Now.Monotonic >= t.fallback.directUntil && !t.areCollectorsSilent() {
 		if collectors := t.appendCollectors(nil); len(collectors) > 0 {
 			return collectors
 		}
@@ -79,7 +91,13 @@ func (t *Topology) ListVoteRecipients(round uint64) []*local.Peer {
 
 // SendVote sends a prepare or commit vote until isSuperseded. The collectors of a group ask for a lost one, so near recipients get no early copy.
 func (t *Topology) SendVote(isSuperseded func() bool, vote *wire.Vote) {
+	t.unanswered.addRound(vote.Statement.Round)
 	m, recipients := t.member, t.ListVoteRecipients(vote.Statement.Round)
+	if t.areCollectorsSilent() {
+		// The copies to the other collectors of a group stand in for a retransmission.
+		isUncovered := func(peer *local.Peer) bool { return !slices.Contains(recipients, peer) }
+		t.sender.SendOnce(vote, local.FilterPeers(t.listOtherCollectors(), isUncovered)...)
+	}
 	if !t.HasGroups() || m.Now.Monotonic < t.fallback.directUntil {
 		t.sender.SendUntil(isSuperseded, vote, recipients...)
 		return
@@ -87,30 +105,38 @@ func (t *Topology) SendVote(isSuperseded func() bool, vote *wire.Vote) {
 	t.sender.SendOnce(vote, recipients...)
 	t.sender.addTransmission(t.getOverdueDelay(), secondCopyDelay, isSuperseded, vote, recipients)
 	if coordinator := m.GetPeer(m.GetCoordinator(vote.Statement.Round)); !slices.Contains(recipients, coordinator) {
-		t.fallback.vote, t.fallback.deferred = deferredCopy{vote, coordinator, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())}, vote.Statement
+		deferred := t.fallback.getVote(vote.Statement.Type)
+		deferred.deferredCopy = deferredCopy{vote, coordinator, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())}
+		deferred.statement = vote.Statement
 	}
 }
 
 // SendFallbacks sends the coordinator a vote or an anchor that the collectors have not answered in time.
 func (t *Topology) SendFallbacks() {
-	if t.fallback.vote.sendIfDue(t.sender) {
-		t.fallback.sent = t.fallback.deferred
-		// A second such delay would cost the next batch its slot.
-		t.fallback.directUntil = max(t.fallback.directUntil, t.member.Now.Monotonic+t.member.ScalePeriod(1))
+	for _, vote := range []*deferredVote{&t.fallback.prepare, &t.fallback.commit} {
+		if vote.sendIfDue(t.sender) {
+			vote.sentStatement = vote.statement
+			// A second such delay would cost the next batch its slot.
+			t.fallback.directUntil = max(t.fallback.directUntil, t.member.Now.Monotonic+t.member.ScalePeriod(1))
+		}
 	}
 	t.sendAnchorFallback()
 }
 
 // NoteCertificate takes the source of each new certificate. A slow round also causes a fallback, but then the collectors deliver first.
 func (t *Topology) NoteCertificate(source *local.Peer, statement *protocol.Statement) {
-	if *statement == t.fallback.sent && source.ID == t.member.GetCoordinator(statement.Round) {
+	if *statement == t.fallback.getVote(statement.Type).sentStatement && source.ID == t.member.GetCoordinator(statement.Round) {
 		t.fallback.bypassCollectors(t.member, minDirectLength)
 	}
 }
 
 // NoteVote records that sender has sent this member a vote, and reports whether that is for the sum of their group.
-func (t *Topology) NoteVote(sender *local.Peer) (isSummed bool) {
-	t.peers.GetState(sender).voteRound = t.member.Round
+func (t *Topology) NoteVote(sender *local.Peer, voteType protocol.StatementType) (isSummed bool) {
+	state := t.peers.GetState(sender)
+	state.voteRound = t.member.Round
+	if !voteType.SkipsRound() && !t.isInGroup(sender) {
+		state.foreignVoterEndRound = t.member.Round + directRoundCount + 1
+	}
 	return t.HasGroups() && t.isInGroup(sender) && t.IsCollector(t.member.Self)
 }
 
@@ -123,7 +149,7 @@ func (t *Topology) IsServedDirectly(peer *local.Peer) bool {
 // collectors stand in for a second copy. It replaces the previous sum of its type.
 func (t *Topology) SendSum(sum *wire.GroupSum) {
 	m, coordinator := t.member, t.member.GetPeer(t.member.GetCoordinator(sum.Round))
-	recipients := local.FilterPeers(t.allCollectors, func(peer *local.Peer) bool { return peer.IsLinked() && !t.isInGroup(peer) })
+	recipients := t.listOtherCollectors()
 	if coordinator != m.Self && !slices.Contains(recipients, coordinator) {
 		recipients = append(recipients, coordinator)
 	}

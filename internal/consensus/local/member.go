@@ -24,6 +24,7 @@ type Member struct {
 	Now       Instant
 	Random    *rand.Rand
 	Latencies Latencies
+	Activity  Activity
 	// HasKeys is set while this node has the keys that the current member set lists for it.
 	HasKeys bool
 	// KeyedSets holds, for each unretired generation of keys that this node has, the latest trusted member set or a candidate that lists it.

@@ -10,11 +10,11 @@
 //  2. Complain of a round that has no proposal after 2*U or no prepare certificate after 3*U, or when its coordinator's link is lost.
 //     Complain of the next round if the coordinator stays, and its first attempt took over 4*U or was dated into a later slot.
 //  3. Skip a round after 5*U.
-//  4. Skip at once on a complaint certificate, or if the coordinator is known to have failed.
+//  4. Skip at once on a complaint certificate, or if the coordinator is unlinked, silent or known to have failed.
 //  5. Abstain where the vote log allows no skip vote. After a skip vote, also abstain once the member has spent
 //     four periods in the round, because the round may need members that can only abstain.
 //
-// A member that lacks CPU time adds [local.Member.GetTimeoutExtension] to each of these phases.
+// getDeadlineTimeout adapts U for rules 2 and 3. A member that lacks CPU time adds [local.Member.GetTimeoutExtension] to these phases.
 //
 // A skip vote forbids a commit vote, so while f members are silent two needless ones cost a repeat. A complaint costs nothing.
 package pacemaker
@@ -113,6 +113,7 @@ func New(member *local.Member) *Pacemaker { return &Pacemaker{sampler: sampler{m
 // StartRound follows the entry of a round.
 func (p *Pacemaker) StartRound() {
 	m := p.member
+	m.Activity.RecordRoundEntry()
 	switch ended := m.FindCertificate(m.Round - 1); {
 	case ended == nil:
 	case ended.Type == protocol.TypePrepare:
@@ -181,11 +182,11 @@ func (p *Pacemaker) GetRoundStart() time.Duration {
 // getDeadline returns the end of the first phaseCount phases of the current round.
 func (p *Pacemaker) getDeadline(observed Observation, phaseCount int) time.Duration {
 	m, start := p.member, p.GetRoundStart()
-	timeout := m.GetPhaseTimeout(m.GetAttempt())
+	timeout, extension := p.getDeadlineTimeout(phaseCount)
 	if observed.HasAnchoredEarly && m.FindJustification().CanExtend {
 		start = max(p.Slot.OpensAt, start-min(timeout, m.ScalePeriod(maxRetryCredit)))
 	}
-	return start + time.Duration(phaseCount)*(timeout+m.GetTimeoutExtension())
+	return start + time.Duration(phaseCount)*(timeout+extension)
 }
 
 // HasSkipped reports whether round is the latest whose skip vote was due.
@@ -228,6 +229,9 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		p.skips.firstAt = 0
 		p.discardPending()
 	}
+	if observed.HasProposal {
+		m.Activity.RecordActivity(m.GetCoordinatorPeer())
+	}
 	if observed.IsVerifying {
 		return decision
 	}
@@ -249,7 +253,8 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 			if !p.isSkipQuorumTimed && p.complaint.Round == m.Round {
 				p.isSkipQuorumTimed, p.skip.sentAt = true, max(p.skip.sentAt, m.Now.Monotonic)
 			}
-			if decision.SkipNumber = p.skips.takeTurn(m); coordinator.IsLinked() {
+			decision.SkipNumber = p.skips.takeTurn(m)
+			if coordinator.IsLinked() && !m.IsSilent(coordinator) {
 				p.failedRound = m.Round
 			}
 		}
@@ -268,8 +273,8 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 // isCoordinatorRejected leaves a link that is lost after start to the timeouts, because collectors can finish that round.
 func (p *Pacemaker) isCoordinatorRejected(start time.Duration) bool {
 	m, coordinator := p.member, p.member.GetCoordinatorPeer()
-	return p.complaint == protocol.Complaint{MemberSetHash: m.Verifier.MemberSetHash, Round: m.Round} ||
-		m.HasLinkedQuorum && !coordinator.IsLinked() && coordinator.LinkChangedAt <= start
+	isAbsent := !coordinator.IsLinked() && coordinator.LinkChangedAt <= start || coordinator.IsLinked() && m.IsSilent(coordinator)
+	return p.complaint == protocol.Complaint{MemberSetHash: m.Verifier.MemberSetHash, Round: m.Round} || m.HasLinkedQuorum && isAbsent
 }
 
 // hasTimedOut is like HasReached, but if the process was suspended across deadline, it leaves drainDelay for the messages that arrived meanwhile.

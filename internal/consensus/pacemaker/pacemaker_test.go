@@ -38,7 +38,10 @@ func buildParameters() protocol.Parameters {
 	return parameters
 }
 
-func newFixture() *fixture {
+func newFixture() *fixture { return newFixtureWithChain(2) }
+
+// newFixtureWithChain returns a fixture that can certify batchCount batches.
+func newFixtureWithChain(batchCount int) *fixture {
 	network := testnet.New(4, 1, buildParameters())
 	m := &local.Member{State: safety.NewState(network.Trust, nil), Peers: local.NewPeers(0, new(admission.Offenders))}
 	m.Now.UnixNanos = time.UnixMilli(testnet.StartTimeUnixMillis).Add(-time.Second).UnixNano()
@@ -47,7 +50,7 @@ func newFixture() *fixture {
 		peer.ProcessCount = 1
 	}
 	m.RefreshSummary()
-	f := &fixture{Pacemaker: pacemaker.New(m), member: m, chain: network.BuildChain(2, func(header *protocol.Header) {
+	f := &fixture{Pacemaker: pacemaker.New(m), member: m, chain: network.BuildChain(batchCount, func(header *protocol.Header) {
 		header.Coordinator, header.TimeUnixMillis = m.GetCoordinator(1), network.Verifier.ComputeSlotStart(header.TimeUnixMillis)
 	})}
 	f.StartRound()

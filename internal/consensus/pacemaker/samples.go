@@ -44,6 +44,7 @@ type sampler struct {
 	prematureSkipBatch uint64
 	// failedBatches holds the batch of each of the latest failed rounds.
 	failedBatches []uint64
+	commitPhases  phaseHistory
 }
 
 func (s *sampler) getEntry(voteType protocol.StatementType, round uint64) *voteTimes {
@@ -97,6 +98,7 @@ func (s *sampler) noteCertificate(voteType protocol.StatementType, round uint64)
 		m.Latencies.Quorum.AddSample(min(latency, max(m.Latencies.Quorum.Estimate, m.GetSkipLatency())))
 	default:
 		m.Latencies.Quorum.AddSample(latency)
+		s.commitPhases.addSample(latency)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/slowtest"
 )
 
-func TestKnownIssueSitesWithoutHonestCollectorAreLate(t *testing.T) {
+func TestKnownIssueSlotsAreLateWithoutAnyHonestCollector(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// 3f+1 with f=36, which covers the collectors of six groups.
