@@ -6,12 +6,6 @@ const (
 	// referencePeriod is the period for which the rates are stated. A shorter period raises them in proportion.
 	referencePeriod = 500 * time.Millisecond
 
-	// The engine retransmits a message maxRetransmissionRate times a second, or less if all members together would exceed
-	// totalRetransmissionRate. The floor leaves room for probes.
-	maxRetransmissionRate   = 50
-	minRetransmissionRate   = 10
-	totalRetransmissionRate = 15_000
-
 	// A peer floods the voting lane above totalVotingFloodRate frames a second divided by the member count, and at least
 	// minVotingFloodRate, which is twice a coordinator's rate. The burst covers the backlog of a link that TCP repairs.
 	totalVotingFloodRate    = 16_384
@@ -63,13 +57,6 @@ const (
 	DatagramFlood
 )
 
-// datagramRates holds what each verdict adds to the previous, in multiples of the retransmission rate. An honest member
-// stays below 1 on average, and reaches 3 for a part of a round.
-var datagramRates = [DatagramFlood]Rate{{1, 1}, {0.5, 1}, {0.5, 3}}
-
-// invalidDatagramRate is in the same unit. Its burst covers what an honest member sends on a link that only this end has closed.
-var invalidDatagramRate = Rate{0.25, 12}
-
 var (
 	inboundHandshakeRate  = Rate{0.5, 16}
 	outboundHandshakeRate = Rate{0.25, 16}
@@ -114,7 +101,7 @@ func newBudgets(period time.Duration, memberCount int) *budgets {
 		b.receivedBytes[class] = newQuota(budget.bytes, budget.pooledBytes)
 		b.sentBytes[class] = newQuota(sendRates[class], Rate{})
 	}
-	retransmissionRate := min(max(totalRetransmissionRate/divisor, minRetransmissionRate), maxRetransmissionRate)
+	retransmissionRate := float64(time.Second) / float64(computeBudgetInterval(memberCount))
 	newDatagramShare := func(multiple Rate) *Quota {
 		return newShare(multiple.PerSecond*retransmissionRate, float64(multiple.Burst)*retransmissionRate)
 	}

@@ -64,7 +64,7 @@ func TestPausesHoldOrdinaryLinkToItsExcessRate(t *testing.T) {
 
 func TestNodeThatIsBehindExpelsNoVoter(t *testing.T) {
 	controller := newOrdinaryController(300)
-	for now := time.Duration(0); now < time.Minute; now += time.Second / maxRetransmissionRate {
+	for now := time.Duration(0); now < time.Minute; now += minRetransmissionInterval {
 		countAdmitted(controller.budgets.Load().ordinaryDatagrams, now, flooderID)
 		verdict := controller.ChargeDatagram(now, honestID)
 		require.True(t, verdict < DatagramExcess || verdict == DatagramExcess && now < stallTimeout, "now=%s verdict=%d", now, verdict)

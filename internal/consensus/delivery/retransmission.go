@@ -16,18 +16,8 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-const (
-	minRetransmissionInterval = 20 * time.Millisecond
-	// secondCopyDelay precedes a distant recipient's second copy. That repairs a single loss, and the later copies a burst.
-	secondCopyDelay = 5 * time.Millisecond
-	// maxFanInRate is the number of retransmissions a second that all members together send to one collector.
-	maxFanInRate = 15_000
-	// A receiver delivers datagramsPerInterval of one sender's datagrams, and a burst of those of datagramBurstDuration.
-	datagramsPerInterval  = 1.5
-	datagramBurstDuration = 4 * time.Second / 3
-	// maxBudgetInterval is the interval from which that budget shrinks no further.
-	maxBudgetInterval = 100 * time.Millisecond
-)
+// secondCopyDelay precedes a distant recipient's second copy. That repairs a single loss, and the later copies a burst.
+const secondCopyDelay = 5 * time.Millisecond
 
 type transmission struct {
 	message      *wire.Message
@@ -43,14 +33,14 @@ type transmission struct {
 type Sender struct {
 	member         *local.Member
 	transmissions  []*transmission
-	datagramPacers local.PeerMap[admission.Pacer]
+	datagramPacers local.PeerMap[admission.DatagramPacer]
 }
 
 // NewSender returns the sender of member.
 func NewSender(member *local.Member) *Sender { return &Sender{member: member} }
 
 func (s *Sender) getInterval() time.Duration {
-	return max(minRetransmissionInterval, time.Duration(len(s.member.Members))*time.Second/maxFanInRate)
+	return admission.ComputeRetransmissionInterval(len(s.member.Members))
 }
 
 // UsesDatagrams reports whether messages to peer can be lost.
@@ -61,12 +51,7 @@ func (s *Sender) UsesDatagrams(peer *local.Peer) bool {
 // admitDatagram reports whether peer gets datagrams and has budget for another, and then charges for it.
 // Whatever the parameters and the outages, this member thus stays below the rate at which a peer expels it.
 func (s *Sender) admitDatagram(peer *local.Peer) bool {
-	now, pacer := s.member.Now.Monotonic, s.datagramPacers.GetState(peer)
-	if !s.UsesDatagrams(peer) || pacer.GetBacklog(now) >= datagramBurstDuration {
-		return false
-	}
-	pacer.ChargeCost(now, time.Duration(float64(min(s.getInterval(), maxBudgetInterval))/datagramsPerInterval))
-	return true
+	return s.UsesDatagrams(peer) && s.datagramPacers.GetState(peer).AdmitDatagram(s.member.Now.Monotonic, len(s.member.Members))
 }
 
 // SendOnce sends body to recipients, as a datagram where those are used and the budget allows it.

@@ -29,7 +29,7 @@ func TestEachKindOfMessageHasOneSchedule(t *testing.T) {
 			sender.SendUntil(func() bool { return false }, &wire.Vote{Statement: protocol.Statement{Type: voteType}}, peer)
 		}
 	}
-	sender.member.Actions.Sends, sender.member.Now.Monotonic = nil, minRetransmissionInterval
+	sender.member.Actions.Sends, sender.member.Now.Monotonic = nil, sender.getInterval()
 	sender.RetransmitMessages()
 	require.Len(t, sender.member.Actions.Sends, 2)
 }
