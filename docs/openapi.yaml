@@ -694,17 +694,18 @@ components:
 
     Parameters:
       type: object
-      description: Format version 1 has only the required keys, and version 2 has all.
+      description: Format version 1 has only the required keys, version 2 has all but max_round_lead_ms, and version 3 has all.
       required: [period_ms, max_time_error_ms, epoch_length, seal_lag]
       properties:
         period_ms: {$ref: "#/components/schemas/Number"}
         max_time_error_ms: {$ref: "#/components/schemas/Number"}
         epoch_length: {$ref: "#/components/schemas/Number"}
         seal_lag: {$ref: "#/components/schemas/Number"}
-        version: {type: integer, enum: [2]}
+        version: {type: integer, enum: [2, 3]}
         max_round_trip_ms: {$ref: "#/components/schemas/Number"}
         round_lead_ms: {$ref: "#/components/schemas/Number"}
         max_batch_mib: {$ref: "#/components/schemas/Number"}
+        max_round_lead_ms: {$ref: "#/components/schemas/Number"}
 
     AddressRecord:
       type: object
@@ -720,7 +721,7 @@ components:
       required: [type, version, network_id, start_time, parameters, members]
       properties:
         type: {type: string, enum: [genesis]}
-        version: {type: integer, enum: [1, 2]}
+        version: {type: integer, enum: [1, 2, 3]}
         network_id: {$ref: "#/components/schemas/Hash"}
         start_time: {$ref: "#/components/schemas/Time"}
         parameters: {$ref: "#/components/schemas/Parameters"}
@@ -818,7 +819,7 @@ components:
       required: [type, version, fingerprint, network_id, change_counter, expiry, joining, leaving, reinstated, parameters, approvals]
       properties:
         type: {type: string, enum: [change]}
-        version: {type: integer, enum: [1, 2]}
+        version: {type: integer, enum: [1, 2, 3]}
         fingerprint: {$ref: "#/components/schemas/Hash"}
         network_id: {$ref: "#/components/schemas/Hash"}
         change_counter: {$ref: "#/components/schemas/Number"}

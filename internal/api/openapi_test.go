@@ -284,7 +284,7 @@ func (description *apiDescription) checkEvidence() {
 	failRound := apitest.FailRoundsBefore(network, 2, 1)
 	node.PublishCertificates(network.BuildChain(4, func(header *protocol.Header) {
 		if failRound(header); header.Batch == 4 {
-			header.ParentSeal = &protocol.Hash{3}
+			header.EarlySeals[0] = &protocol.Hash{3}
 		}
 	})...)
 	commit := protocol.Statement{Type: protocol.TypeCommit, MemberSetHash: network.Verifier.MemberSetHash, Round: 1, HeaderHash: protocol.Hash{1}}

@@ -35,7 +35,7 @@ func (report *Report) getAuthenticator(batch uint64) Authenticator {
 // setAuthenticators completes report once its CheckpointBatch is known.
 func (report *Report) setAuthenticators() {
 	// The report's last seals come from the headers after LastBatch.
-	report.BatchesAuthenticatedBy = report.getAuthenticator(min(report.LatestBatch, report.LastBatch+uint64(report.Parameters.SealLag)))
+	report.BatchesAuthenticatedBy = report.getAuthenticator(min(report.LatestBatch, report.trust.FindRecordingBatch(report.LastBatch)))
 	report.LatestHeaderAuthenticatedBy = report.getAuthenticator(report.LatestBatch)
 	if instant := report.Instant; instant != nil {
 		if instant.AuthenticatedBy = report.getAuthenticator(instant.LatestBatch); instant.Gap != nil {

@@ -62,8 +62,12 @@ func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err 
 	printFact(report.getAuthenticator(report.FirstBatch), "parameters         period_ms %d, max_time_error_ms %d, epoch_length %d, seal_lag %d at batch %d",
 		report.Parameters.PeriodMillis, report.Parameters.MaxTimeErrorMillis, report.Parameters.EpochLength, report.Parameters.SealLag, report.FirstBatch)
 	if parameters := report.Parameters; parameters.Format != protocol.FormatV1 {
-		printFact(report.getAuthenticator(report.FirstBatch), "format             version %s, max_round_trip_ms %d, round_lead_ms %d, max_batch_mib %d at batch %d",
-			parameters.Format, parameters.MaxRoundTripMillis, parameters.RoundLeadMillis, parameters.MaxBatchMiB, report.FirstBatch)
+		values := fmt.Sprintf("version %s, max_round_trip_ms %d, round_lead_ms %d, max_batch_mib %d",
+			parameters.Format, parameters.MaxRoundTripMillis, parameters.RoundLeadMillis, parameters.MaxBatchMiB)
+		if parameters.Format >= protocol.FormatV3 {
+			values += fmt.Sprintf(", max_round_lead_ms %d", parameters.MaxRoundLeadMillis)
+		}
+		printFact(report.getAuthenticator(report.FirstBatch), "format             %s at batch %d", values, report.FirstBatch)
 	}
 	printLine("authenticated by   %s", report.describeTrust())
 	printLine("signatures checked %d", report.VerifiedSignatureCount)

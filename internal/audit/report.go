@@ -95,8 +95,8 @@ type reportBuilder struct {
 	service     *serviceCounter
 	// recentTimes holds the times of the last headers, indexed by batch modulo its length.
 	recentTimes [protocol.MaxSealLag]int64
-	// lastFinalBatch is the last batch whose outcome is counted.
-	lastFinalBatch uint64
+	// finalBatches holds the last batches whose outcomes are counted, indexed likewise.
+	finalBatches [protocol.MaxSealLag]uint64
 	// visitHeader, if not nil, receives each header of the bundle's certificates.
 	visitHeader func(*protocol.Header)
 
@@ -142,10 +142,12 @@ func (builder *reportBuilder) addHeader(verifier *protocol.Verifier, header *pro
 	report.LatestBatch, report.LatestHeaderHash = header.Batch, headerHash
 	if batch, exists := verifier.FindRecordedBatch(header); exists {
 		builder.addSeal(batch, header.SealDigest, header)
+		builder.releaseBatches(batch)
 	}
-	if header.ParentSeal != nil {
-		builder.addSeal(header.Batch-1, header.ParentSeal, header)
+	for batch, digest := range header.IterateEarlySeals() {
+		builder.addSeal(batch, digest, header)
 	}
+	builder.releaseBatches(0)
 	builder.recentTimes[header.Batch%protocol.MaxSealLag] = header.TimeUnixMillis
 	if !report.containsBatch(header.Batch) {
 		return
@@ -176,10 +178,10 @@ func (builder *reportBuilder) addHeader(verifier *protocol.Verifier, header *pro
 // addSeal adds the outcome of batch, which header records, unless an earlier header has. digest is nil for a void batch.
 func (builder *reportBuilder) addSeal(batch uint64, digest *protocol.Hash, header *protocol.Header) {
 	report, status := builder.report, document.SealVoid
-	if !report.containsBatch(batch) || batch <= builder.lastFinalBatch {
+	if !report.containsBatch(batch) || builder.finalBatches[batch%protocol.MaxSealLag] == batch {
 		return
 	}
-	builder.lastFinalBatch = batch
+	builder.finalBatches[batch%protocol.MaxSealLag] = batch
 	if digest != nil {
 		status = document.SealSealed
 		delayMillis := header.TimeUnixMillis - builder.recentTimes[batch%protocol.MaxSealLag]
@@ -195,12 +197,12 @@ func (builder *reportBuilder) addSeal(batch uint64, digest *protocol.Hash, heade
 			entry.SealBatch, entry.SealTime = header.Batch, document.FormatTime(header.TimeUnixMillis)
 		}
 	}
-	builder.releaseBatches(batch)
 }
 
-// releaseBatches passes the batches up to lastBatch to visit.
+// releaseBatches passes the batches up to lastBatch to visit, and then those before the first open one.
 func (builder *reportBuilder) releaseBatches(lastBatch uint64) {
-	for ; len(builder.unsealed) > 0 && builder.unsealed[0].Batch <= lastBatch; builder.unsealed = builder.unsealed[1:] {
+	isReleased := func(entry *Batch) bool { return entry.Batch <= lastBatch || entry.SealStatus != document.SealOpen }
+	for ; len(builder.unsealed) > 0 && isReleased(builder.unsealed[0]); builder.unsealed = builder.unsealed[1:] {
 		if builder.visitErr == nil {
 			builder.visitErr = builder.visit(builder.unsealed[0])
 		}

@@ -19,7 +19,7 @@ func TestServiceCountsOutagesAndEachMembersBatches(t *testing.T) {
 	for index, certificate := range network.BuildChain(4, nil) {
 		header := certificate.Header
 		header.TimeUnixMillis = start + []int64{0, 620, 2500, 3000}[index]
-		header.Leader, header.Coordinator, header.SealDigest, header.ParentSeal = protocol.MemberID(index%2), 2, nil, nil
+		header.Leader, header.Coordinator, header.SealDigest, header.EarlySeals[0] = protocol.MemberID(index%2), 2, nil, nil
 		if header.Batch == 3 {
 			header.SealDigest = new(protocol.Hash)
 		}

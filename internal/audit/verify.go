@@ -304,7 +304,7 @@ func (a *auditor) checkCertificate(certificate *protocol.LeaderCertificate, head
 	if leader == nil {
 		return nil, fmt.Errorf("leader=%d is not in member set %d", header.Leader, verifier.MemberSet.Number)
 	}
-	if err := verifier.CheckHeaderLayout(header); err != nil {
+	if err := cmp.Or(verifier.CheckHeaderLayout(header), a.trust.CheckSealLagMark(verifier, header)); err != nil {
 		return nil, err
 	}
 	if err := a.checkInstant(header); err != nil {
@@ -336,10 +336,8 @@ func (a *auditor) checkLink(header *protocol.Header) error {
 		return fmt.Errorf("batch %d or %d is changed: parentHash=%s, expected %s", parent.Batch, header.Batch, header.ParentHash, a.previousHash)
 	case header.ParentRound != parent.Round || header.TimeUnixMillis <= parent.TimeUnixMillis:
 		return fmt.Errorf("parentRound=%d time=%d, expected %d and more than %d", header.ParentRound, header.TimeUnixMillis, parent.Round, parent.TimeUnixMillis)
-	case !header.RepeatsParentSeal(parent):
-		return fmt.Errorf("seal_digest=%v, expected %s, the parent_seal of batch %d", header.SealDigest, parent.ParentSeal, parent.Batch)
 	}
-	return nil
+	return header.CheckRepeatedSeals(parent)
 }
 
 func (a *auditor) checkEvidence(payload []byte) error {

@@ -228,6 +228,8 @@ func (run *devnetRun) checkReuse(genesis *document.Genesis, manifest *devnet.Man
 		{"format-version", genesis.Parameters.Format},
 		{"max-round-trip", genesis.Parameters.GetMaxRoundTrip()},
 		{"round-lead", genesis.Parameters.GetRoundLead()},
+		{"max-round-lead", genesis.Parameters.GetMaxRoundLead()},
+		{"seal-lag", genesis.Parameters.SealLag},
 		{"max-batch-mib", genesis.Parameters.MaxBatchMiB},
 	} {
 		if flag := run.command.Flag(existing.flagName); flag.Changed && flag.Value.String() != fmt.Sprint(existing.value) {

@@ -84,14 +84,14 @@ func TestVerifiersRefuseBundleThatContradictsEarlySeal(t *testing.T) {
 		chain, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, func(header *protocol.Header) {
 			switch header.Batch {
 			case 2:
-				header.ParentSeal = final
+				header.EarlySeals[0] = final
 			case 3:
 				header.SealDigest = recorded
 			}
 		})
 		fixture := &verdictFixture{t: t, directory: t.TempDir(), network: network, chain: append(chain, next.BuildChain(2, nil)...)}
 		fixture.writeDocuments("genesis", apitest.BuildGenesis(network))
-		fixture.writeDocuments("early-seal", document.NewEarlySeal(fixture.renderCertificate(chain[1])))
+		fixture.writeDocuments("early-seal", document.NewEarlySeal(fixture.renderCertificate(chain[1]), chain[0].Header.Batch))
 		fixture.writeBundle("all.bundle", 1, 4, nil, network.Trust.GetHandover(1))
 		for _, output := range fixture.requireRefusals(t, "--bundle all.bundle", "early-seal", expectedRefused) {
 			require.Equal(t, expectedRefused != "", strings.Contains(output, "parent_seal of batch 2"), output)
@@ -103,7 +103,7 @@ func TestLostQuorumProcedureVoidsOnlyOpenBatches(t *testing.T) {
 	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 16, SealLag: 2}.UpgradeFormat(80))
 	chain := network.BuildChain(3, func(header *protocol.Header) {
 		if header.Batch == 3 {
-			header.ParentSeal = &protocol.Hash{1}
+			header.EarlySeals[0] = &protocol.Hash{1}
 		}
 	})
 	fixture := &verdictFixture{t: t, directory: t.TempDir(), network: network, chain: chain}

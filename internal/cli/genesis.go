@@ -46,7 +46,6 @@ of a rehearsal. It never replaces a different file.`,
 	startTime := command.Flags().String("start-time", "", "RFC 3339 `time`, with a zone, at which the first slot starts (default: now)")
 	parameterValues := addParameterFlags(command)
 	sites := addSiteFlag(command)
-	command.Flags().Uint32Var(&parameterValues.options.SealLag, "seal-lag", parameterValues.options.SealLag, "`number` of batches that a leader has to seal its batch; it never changes")
 	RequireFlags(command, "out")
 	command.RunE = func(_ *cobra.Command, memberFiles []string) error {
 		startTimeUnixMillis, err := parseStartTime(*startTime)

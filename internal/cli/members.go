@@ -104,6 +104,9 @@ func formatParameters(parameters protocol.Parameters) string {
 		text += fmt.Sprintf("\nformat version %s, max round trip %d ms, round lead %d ms, max batch size %d MiB",
 			parameters.Format, parameters.MaxRoundTripMillis, parameters.RoundLeadMillis, parameters.MaxBatchMiB)
 	}
+	if parameters.Format >= protocol.FormatV3 {
+		text += fmt.Sprintf(", max round lead %d ms, seal lag %d", parameters.MaxRoundLeadMillis, parameters.SealLag)
+	}
 	return text
 }
 

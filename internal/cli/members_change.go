@@ -45,7 +45,7 @@ firms rotate their keys, and ends when it expires or another change takes effect
 	flags.Uint32Var(&options.epochLength, "epoch-length", 0, "new number of batches in an epoch")
 	flags.DurationVar(&options.lifetime, "expires-in", 14*24*time.Hour, "time that owners have to approve and submit")
 	addRoundTripFlag(command, &options.maxRoundTrip, "; raises the time bound to fit, unless --max-time-error is set")
-	options.format, options.sites = addFormatFlags(command, "unchanged"), addSiteFlag(command)
+	options.format, options.sites = addFormatFlags(command, "unchanged", "unchanged, except that an upgrade to version 3 raises it toward 3"), addSiteFlag(command)
 	RequireFlags(command, "out")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		for _, name := range []string{"period", "max-time-error", "epoch-length"} {
@@ -134,15 +134,18 @@ func (options *proposeFlags) buildParameters(current protocol.Parameters) (proto
 		EpochLength: cmp.Or(options.epochLength, current.EpochLength), SealLag: current.SealLag, Format: current.Format, MaxBatchMiB: current.MaxBatchMiB,
 	}
 	format := protocol.FormatV1
-	if current.Format != protocol.FormatV1 || options.format.version == protocol.FormatV2.String() {
+	if current.Format != protocol.FormatV1 || options.format.isChanged("format-version") && options.format.version != format.String() {
 		format = protocol.FormatV2
 		// The members stay as far apart as the current parameters state or imply.
 		next.MaxRoundTrip = cmp.Or(next.MaxRoundTrip, config.ComputeSupportedRoundTrip(current))
 	}
 	next.MaxTimeError = cmp.Or(options.maxTimeError, max(time.Duration(current.MaxTimeErrorMillis)*time.Millisecond, config.ComputeTimeBound(format, options.maxRoundTrip)))
 	// A default lead follows the period and the round trip. Any other is kept.
-	if current.Format != protocol.FormatV1 && current != current.UpgradeFormat(current.MaxRoundTripMillis) {
+	if current.Format != protocol.FormatV1 && current.RoundLeadMillis != current.UpgradeFormat(current.MaxRoundTripMillis).RoundLeadMillis {
 		next.RoundLead = new(current.GetRoundLead())
+	}
+	if current.Format >= protocol.FormatV3 && current != current.UpgradeToVersion3(current.SealLag) {
+		next.MaxRoundLead = new(current.GetMaxRoundLead())
 	}
 	return options.format.buildParameters(next)
 }
@@ -187,7 +190,11 @@ func describeChange(verifier *protocol.Verifier, change *protocol.Change, maxRou
 		lines = append(lines, fmt.Sprintf("  locates    %d %q at site %q", assignment.Member, next.FindMember(assignment.Member).Name, assignment.Site))
 	}
 	if next.Parameters.Format != set.Parameters.Format {
-		lines = append(lines, "  upgrades   to format version 2, permanently: clients and verifiers of earlier releases refuse all later batches")
+		lines = append(lines, fmt.Sprintf(
+			"  upgrades   to format version %s, permanently: clients and verifiers of earlier releases refuse all later batches", next.Parameters.Format))
+	}
+	if next.Parameters.SealLag != set.Parameters.SealLag {
+		lines = append(lines, fmt.Sprintf("  raises     the seal lag to %d, permanently: a batch without a seal is void one slot later", next.Parameters.SealLag))
 	}
 	if next.Parameters.HasGateway() && !set.Parameters.HasGateway() {
 		lines = append(lines, "  requires   gateways, permanently: a seal without proof of availability is refused")

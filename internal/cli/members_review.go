@@ -109,6 +109,7 @@ func listValues(set *protocol.MemberSet) [][]string {
 		{"format version", parameters.Format.String()},
 		{"max round trip", parameters.GetMaxRoundTrip().String()},
 		{"round lead", parameters.GetRoundLead().String()},
+		{"max round lead", parameters.GetMaxRoundLead().String()},
 		{"max batch size", fmt.Sprintf("%d MiB", parameters.MaxBatchMiB)},
 		{"round trip at full pace", fullPace},
 		{"round trip for fair elections", "up to " + config.ComputeMaxRoundTrip(parameters).String()},

@@ -20,9 +20,10 @@ type parameterFlags struct {
 }
 
 func addParameterFlags(command *cobra.Command) *parameterFlags {
-	values, defaults, flags := &parameterFlags{format: addFormatFlags(command, "2")}, protocol.GetDefaultParameters(), command.Flags()
+	values, defaults, flags := new(parameterFlags), protocol.GetDefaultParameters(), command.Flags()
+	values.format = addFormatFlags(command, protocol.DefaultFormat.String(), "2, or 3 in format version 3")
 	options := &values.options
-	options.Format, options.SealLag = protocol.FormatV2, defaults.SealLag
+	options.Format = protocol.DefaultFormat
 	flags.DurationVar(&options.Period, "period", defaults.GetPeriod(), "length of a slot, which has at most one batch")
 	flags.DurationVar(&options.MaxTimeError, "max-time-error", 0, "bound on the error of a certified time (default: half the period)")
 	flags.Uint32Var(&options.EpochLength, "epoch-length", defaults.EpochLength, "`number` of batches with one seed and coordinator order")
@@ -38,33 +39,54 @@ func addRoundTripFlag(command *cobra.Command, value *time.Duration, effect strin
 	command.Flags().DurationVar(value, "max-round-trip", 0, "longest round trip between two members, which the parameters must support"+effect)
 }
 
-// formatFlags select the format version, and the parameters that only version 2 has.
+// formatFlags select the format version, and the parameters that depend on it.
 type formatFlags struct {
-	isChanged   func(flagName string) bool
-	version     string
-	roundLead   time.Duration
-	maxBatchMiB uint32
+	isChanged            func(flagName string) bool
+	version              string
+	roundLead            time.Duration
+	maxRoundLead         time.Duration
+	maxBatchMiB, sealLag uint32
 }
 
-func addFormatFlags(command *cobra.Command, defaultVersion string) *formatFlags {
+func addFormatFlags(command *cobra.Command, defaultVersion, defaultSealLag string) *formatFlags {
 	flags := command.Flags()
 	values := &formatFlags{isChanged: flags.Changed}
-	flags.StringVar(&values.version, "format-version", "", "`version` of the signed formats, 1 or 2; clients of earlier releases read only 1 (default: "+defaultVersion+")")
+	flags.StringVar(&values.version, "format-version", "",
+		"`version` of the signed formats, 1 to 3; clients of earlier releases read only up to 1 or 2 (default: "+defaultVersion+")")
+	flags.Uint32Var(&values.sealLag, "seal-lag", 0,
+		"`number` of batches from a batch to the header that can void it; a change in format version 3 can raise it by 1 (default: "+defaultSealLag+")")
+	flags.DurationVar(&values.maxRoundLead, "max-round-lead", 0,
+		"limit to which a slow network raises the round lead, in format version 3 (default: 500ms more, and at most 1.8 periods)")
 	flags.DurationVar(&values.roundLead, "round-lead", 0, "how long before its slot a batch is prepared, or 0 to start at the slot (default: sized for --max-round-trip)")
 	flags.Uint32Var(&values.maxBatchMiB, "max-batch-mib", 0, "`size` limit of a gateway batch, up to 64; once it is above 0, only gateways can seal, permanently")
 	return values
 }
 
 func (values *formatFlags) isAnyChanged() bool {
-	return slices.ContainsFunc([]string{"format-version", "round-lead", "max-batch-mib"}, values.isChanged)
+	return slices.ContainsFunc([]string{"format-version", "seal-lag", "round-lead", "max-round-lead", "max-batch-mib"}, values.isChanged)
 }
 
-// buildParameters overrides options with the flags that were passed.
+// buildParameters overrides options with the flags that were passed. options.SealLag is 0 for a new network.
 func (values *formatFlags) buildParameters(options config.ParameterOptions) (parameters protocol.Parameters, err error) {
+	previousFormat := options.Format
 	if values.isChanged("format-version") {
 		if options.Format, err = protocol.ParseFormat(values.version); err != nil {
 			return parameters, fmt.Errorf("--format-%w", err)
 		}
+	}
+	switch defaultLag := options.Format.GetDefaultSealLag(); {
+	case values.isChanged("seal-lag"):
+		options.SealLag = values.sealLag
+	case options.SealLag == 0:
+		options.SealLag = defaultLag
+	case previousFormat < protocol.FormatV3 && options.Format >= protocol.FormatV3 && options.SealLag < defaultLag:
+		options.SealLag++
+	}
+	if values.isChanged("max-round-lead") {
+		if options.Format < protocol.FormatV3 {
+			return parameters, fmt.Errorf("--max-round-lead=%s with format version %s, expected --format-version 3", values.maxRoundLead, options.Format)
+		}
+		options.MaxRoundLead = &values.maxRoundLead
 	}
 	if values.isChanged("round-lead") {
 		options.RoundLead = &values.roundLead

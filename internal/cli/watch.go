@@ -46,7 +46,7 @@ A node that reports being stale is kept until another has a later batch. Such re
 		}
 		var batchCount, lastSealedBatch uint64
 		err = nodeClient.Watch(command.Context(), options, func(event client.Event) error {
-			for _, seal := range []*document.Seal{event.Seal, event.EarlySeal} {
+			for _, seal := range append([]*document.Seal{event.Seal}, event.EarlySeals...) {
 				if !*printsSeals || seal == nil || seal.Batch <= lastSealedBatch {
 					continue
 				}

@@ -168,7 +168,8 @@ func (client *Client) checkCurrent(certificate *document.Certificate) (isCurrent
 	}
 	parameters := client.getParameters()
 	recordingSlotUnixMillis, _ := client.trust.ComputeEarliestTime(&certificate.GetDecoded().Header, uint64(parameters.SealLag))
-	deadlineUnixMillis := recordingSlotUnixMillis - int64(parameters.RoundLeadMillis)
+	lead := time.Duration(parameters.SealLag)*parameters.GetPeriod() - parameters.ComputeSealDeadline()
+	deadlineUnixMillis := recordingSlotUnixMillis - lead.Milliseconds()
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if client.seenBatch >= certificate.Batch+uint64(parameters.SealLag) || interval.Earliest.UnixMilli() >= deadlineUnixMillis {

@@ -17,7 +17,7 @@ func TestEarlySealIsFinalAtOnceAndMustBeRepeated(t *testing.T) {
 	network, digest := testnet.New(4, 1, protocol.GetDefaultParameters().UpgradeFormat(80)), &protocol.Hash{1}
 	chain := network.BuildChain(3, func(header *protocol.Header) {
 		if header.Batch == 2 {
-			header.ParentSeal = digest
+			header.EarlySeals[0] = digest
 		}
 	})
 	node := apitest.StartNode(t, network, api.Limits{})

@@ -31,16 +31,19 @@ const (
 	maxRetryDelay = time.Second
 )
 
-// Event is one item of a watch. It is about one document, except that Seal and EarlySeal accompany Certificate.
+// Event is one item of a watch. It is about one document, except that the seals accompany Certificate.
 type Event struct {
 	// Certificate is verified and extends the previous one.
 	Certificate *document.Certificate
 	// Seal is the final outcome of the earlier batch that Certificate records.
 	// It comes from that header, so a node cannot omit it.
 	Seal *document.Seal
-	// EarlySeal, if not nil, is the final seal of the batch directly before Certificate. Apply it
+	// EarlySeal, if not nil, is the final seal of the batch after that of Seal. Apply it
 	// after Seal. The next certificate's Seal repeats that outcome.
 	EarlySeal *document.Seal
+	// EarlySeals are the final seals of later batches than that of Seal, each in the first event at which all earlier batches
+	// are final too. Apply them in order after Seal, instead of EarlySeal, which is later with a seal lag above 2.
+	EarlySeals []*document.Seal
 	// Leaderless is either final, and then precedes the event of the certificate
 	// that proves it, or one node's claim that a round has no quorum so far.
 	Leaderless *document.Round
@@ -215,7 +218,10 @@ func (state *watchState) deliverCertificate(ctx context.Context, nodeURL string,
 			return err
 		}
 	}
-	return state.deliverEvent(Event{Certificate: certificate, Seal: document.NewFinalSeal(certificate), EarlySeal: document.NewEarlySeal(certificate), ReceivedAt: receivedAt})
+	return state.deliverEvent(Event{
+		Certificate: certificate, Seal: document.NewDueSeal(certificate), ReceivedAt: receivedAt,
+		EarlySeal: document.NewNextDueSeal(certificate), EarlySeals: document.ListEarlySeals(certificate),
+	})
 }
 
 func checkChain(parent, child *document.Certificate) error {
@@ -228,8 +234,8 @@ func checkChain(parent, child *document.Certificate) error {
 	if child.TimeUnixMillis <= parent.TimeUnixMillis {
 		return fmt.Errorf("%w: batch=%d has time=%s, expected later than %s", ErrInconsistentHistory, child.Batch, child.Time, parent.Time)
 	}
-	if previous := &parent.GetDecoded().Header; !child.GetDecoded().Header.RepeatsParentSeal(previous) {
-		return fmt.Errorf("%w: batch=%d does not record digest=%s, which batch %d made final", ErrInconsistentHistory, child.Batch, previous.ParentSeal, parent.Batch)
+	if err := child.GetDecoded().Header.CheckRepeatedSeals(&parent.GetDecoded().Header); err != nil {
+		return fmt.Errorf("%w: %w", ErrInconsistentHistory, err)
 	}
 	return nil
 }

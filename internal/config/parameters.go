@@ -31,6 +31,8 @@ type ParameterOptions struct {
 	// RoundLead is nil for the default of the round trip. FormatV1 ignores it and MaxBatchMiB.
 	RoundLead   *time.Duration
 	MaxBatchMiB uint32
+	// MaxRoundLead is nil for the default of the lead. Only FormatV3 has it.
+	MaxRoundLead *time.Duration
 }
 
 // ComputeTimeBound returns the least time bound with which format keeps its pace at roundTrip. It is 0 for 0.
@@ -122,7 +124,7 @@ func CheckParameters(parameters protocol.Parameters, maxRoundTrip time.Duration)
 		return fmt.Errorf("period is %s, expected at least %s for a round trip of %s: with a shorter one, a coordinator can choose the leader",
 			period, time.Duration((roundTripMillis*15+6)/7)*time.Millisecond, maxRoundTrip)
 	case maxRoundTrip > computeSealedRoundTrip(parameters):
-		return fmt.Errorf("max round trip is %s, expected at most %s with seal_lag=1 round_lead_ms=%d: slots would lack a batch, and seals would be void; choose a shorter lead, a longer period or, at genesis, a higher seal lag",
+		return fmt.Errorf("max round trip is %s, expected at most %s with seal_lag=1 round_lead_ms=%d: slots would lack a batch, and seals would be void; choose a shorter lead, a longer period or, at genesis or in version 3, a higher seal lag",
 			maxRoundTrip, max(0, computeSealedRoundTrip(parameters)), parameters.RoundLeadMillis)
 	case bound < minBound:
 		return fmt.Errorf("max time error is %s, expected at least %s: a proposal would be older than that when it arrives, and every batch would need retries",

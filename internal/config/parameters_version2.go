@@ -7,7 +7,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// upgradeFormat returns parameters in version 2, with the values of options that only it has.
+// upgradeFormat returns parameters in the format of options, with the values that version 1 lacks.
 func (options ParameterOptions) upgradeFormat(parameters protocol.Parameters) (protocol.Parameters, error) {
 	roundTrip := options.MaxRoundTrip
 	if roundTrip == 0 {
@@ -25,6 +25,17 @@ func (options ParameterOptions) upgradeFormat(parameters protocol.Parameters) (p
 		parameters.RoundLeadMillis = uint32(lead.Milliseconds())
 	}
 	parameters.MaxBatchMiB = options.MaxBatchMiB
+	if options.Format == protocol.FormatV2 {
+		return parameters, nil
+	}
+	parameters = parameters.UpgradeToVersion3(parameters.SealLag)
+	if limit := options.MaxRoundLead; limit != nil {
+		if *limit < parameters.GetRoundLead() || *limit >= 2*options.Period || *limit%time.Millisecond != 0 {
+			return parameters, fmt.Errorf("max round lead is %s, expected whole milliseconds from the round lead of %s to less than %s",
+				limit, parameters.GetRoundLead(), 2*options.Period)
+		}
+		parameters.MaxRoundLeadMillis = uint32(limit.Milliseconds())
+	}
 	return parameters, nil
 }
 
@@ -42,7 +53,7 @@ func ComputeSupportedRoundTrip(parameters protocol.Parameters) time.Duration {
 func CheckSealWindow(parameters protocol.Parameters) error {
 	schedule := parameters.ComputeSealSchedule()
 	if required := schedule.Window - schedule.MaxCollection + schedule.MinCollection; parameters.HasGateway() && schedule.Window < required {
-		return fmt.Errorf("seal window is %s with seal_lag=%d round_lead_ms=%d max_round_trip_ms=%d, expected at least %s for max_batch_mib=%d: choose a shorter lead, a longer period or, at genesis, a higher seal lag",
+		return fmt.Errorf("seal window is %s with seal_lag=%d round_lead_ms=%d max_round_trip_ms=%d, expected at least %s for max_batch_mib=%d: choose a shorter lead, a longer period or, at genesis or in version 3, a higher seal lag",
 			schedule.Window, parameters.SealLag, parameters.RoundLeadMillis, parameters.MaxRoundTripMillis, required, parameters.MaxBatchMiB)
 	}
 	return nil

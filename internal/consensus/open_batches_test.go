@@ -100,7 +100,7 @@ func TestEarlySealOfMissingBatchIsRepeatedWithoutIt(t *testing.T) {
 		network := testnet.New(4, 1, version2)
 		m, certificates := resumeWithoutDueBatch(t, network, network.BuildChain(5, func(header *protocol.Header) {
 			if header.Batch == 4 {
-				header.ParentSeal = final
+				header.EarlySeals[0] = final
 			}
 		}), false)
 		header := certificates[4].Header

@@ -136,8 +136,10 @@ func (list *carriedList) addProposal(citedSigner *protocol.MemberID, proposal *w
 	if header.SealDigest != nil && proposal.SealSignature != nil {
 		list.addDueSeal(header.Batch, &protocol.SealClaim{Digest: *header.SealDigest, Signature: *proposal.SealSignature})
 	}
-	if header.ParentSeal != nil && proposal.ParentSealSignature != nil {
-		*list = append(*list, Carried{seal: protocol.SealClaim{Digest: *header.ParentSeal, Signature: *proposal.ParentSealSignature}, batch: header.Batch - 1})
+	for batch, digest := range header.IterateEarlySeals() {
+		if signature := proposal.EarlySealProofs[header.Batch-1-batch].Signature; signature != nil {
+			*list = append(*list, Carried{seal: protocol.SealClaim{Digest: *digest, Signature: *signature}, batch: batch})
+		}
 	}
 	// An honest collector forwards a proposal without its proofs, so their sender always vouches for them.
 	list.addEvidence(proposal.Evidence...)

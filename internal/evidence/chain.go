@@ -131,7 +131,7 @@ func subsumesStatement(certified, statement *protocol.Statement) bool {
 // isExpected reports whether a certificate or a recent certified header agrees with statement.
 func (chain *chainView) isExpected(s subject, statement *protocol.Statement) bool {
 	if s.kind == protocol.TypeSeal {
-		header := chain.findHeader(s.number + uint64(chain.config.Trust.GetGenesis().MemberSet.Parameters.SealLag))
+		header := chain.findHeader(chain.config.Trust.FindRecordingBatch(s.number))
 		return header != nil && header.SealDigest != nil && *header.SealDigest == statement.Digest
 	}
 	s.kind = protocol.TypePrepare

@@ -46,7 +46,7 @@ func (in *intake) findSealedHeader(batch uint64) *protocol.Header {
 // addCitedSeal takes a seal as one of the certified header of its batch, as the voting rules do.
 func (in *intake) addCitedSeal(from protocol.MemberID, cited Carried) {
 	if cited.isDue {
-		cited.batch -= uint64(in.proofs.latest.MemberSet.Parameters.SealLag)
+		cited.batch -= in.config.Trust.GetSealLag(cited.batch)
 	}
 	waiting := &Received{
 		From: from, CitedSigner: new(protocol.MemberID), Signature: padSignature(cited.seal.Signature),

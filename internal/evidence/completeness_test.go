@@ -208,7 +208,8 @@ func TestSealCitedInAnAnchorOrProposalIsAStatement(t *testing.T) {
 			&wire.Proposal{Header: protocol.Header{Batch: 7, SealDigest: &cited.Digest}, SealSignature: &cited.Signature},
 			&wire.RelayedSeals{Seals: []wire.Seal{*buildSeal(2)}},
 			&wire.Citation{Batch: 7, Seal: &cited},
-			&wire.Proposal{Header: protocol.Header{Format: protocol.FormatV2, Batch: 6, ParentSeal: &cited.Digest}, ParentSealSignature: &cited.Signature},
+			&wire.Proposal{Header: protocol.Header{Format: protocol.FormatV2, Batch: 6, EarlySeals: [protocol.MaxEarlySealCount]*protocol.Hash{&cited.Digest}},
+				EarlySealProofs: [protocol.MaxEarlySealCount]wire.EarlySealProof{{Signature: &cited.Signature}}},
 		}[bodyIndex]
 		require.True(t, evidence.CarriesStatement(body))
 		deliverMessage(1, body, c.nodes[1])

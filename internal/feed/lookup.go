@@ -158,8 +158,7 @@ func (f *Feed) FindSeal(batch uint64) (*document.Seal, error) {
 	if seal := f.findEarlySeal(batch); seal != nil {
 		return seal, nil
 	}
-	sealLag := uint64(f.trust.GetLatestVerifier().MemberSet.Parameters.SealLag)
-	r, err := f.GetRecord(batch + sealLag)
+	r, err := f.getRecordingRecord(batch)
 	isOpen := errors.Is(err, ErrNotCertified)
 	if isOpen {
 		r, err = f.GetRecord(batch)
@@ -177,20 +176,32 @@ func (f *Feed) FindSeal(batch uint64) (*document.Seal, error) {
 	return document.NewFinalSeal(certificate), nil
 }
 
-// findEarlySeal returns nil also if the next batch is unreadable, because the one after it repeats the seal.
+// getRecordingRecord returns the first certificate that has the outcome of batch as its SealDigest.
+func (f *Feed) getRecordingRecord(batch uint64) (*Record, error) {
+	recordingBatch := f.trust.FindRecordingBatch(batch)
+	r, err := f.GetRecord(recordingBatch)
+	// A handover that raises the seal lag may have arrived in between. The trust store has it before the feed has a later certificate.
+	if f.trust.FindRecordingBatch(batch) != recordingBatch {
+		return f.getRecordingRecord(batch)
+	}
+	return r, err
+}
+
+// findEarlySeal passes over an unreadable batch, because the one after it repeats the seal.
 func (f *Feed) findEarlySeal(batch uint64) *document.Seal {
-	if !f.trust.GetLatestVerifier().MemberSet.Parameters.AllowsParentSeal() {
+	if f.trust.GetLatestVerifier().MemberSet.Parameters.CountEarlySeals() == 0 {
 		return nil
 	}
-	child, err := f.GetRecord(batch + 1)
-	if err != nil {
-		return nil
+	for number, recordingBatch := batch+1, f.trust.FindRecordingBatch(batch); number < recordingBatch; number++ {
+		r, err := f.GetRecord(number)
+		if err != nil || r.Header.FindEarlySeal(batch) == nil {
+			continue
+		}
+		if certificate, err := r.GetDocument(); err == nil {
+			return document.NewEarlySeal(certificate, batch)
+		}
 	}
-	certificate, err := child.GetDocument()
-	if err != nil {
-		return nil
-	}
-	return document.NewEarlySeal(certificate)
+	return nil
 }
 
 // FindFrontier returns maxBatch, or the latest batch before it whose frontier the archive has, with that frontier.

@@ -56,10 +56,10 @@ func (r *Record) encodeEvents(includesSeal bool) ([]byte, error) {
 		events = sse.AppendEvent(events, document.EventLeaderless, document.Encode(round))
 	}
 	if includesSeal {
-		if seal := document.NewFinalSeal(certificate); seal != nil {
+		if seal := document.NewDueSeal(certificate); seal != nil {
 			events = sse.AppendEvent(events, document.EventSeal, document.Encode(seal))
 		}
-		if seal := document.NewEarlySeal(certificate); seal != nil {
+		for _, seal := range document.ListEarlySeals(certificate) {
 			events = sse.AppendEvent(events, document.EventEarlySeal, document.Encode(seal))
 		}
 	}

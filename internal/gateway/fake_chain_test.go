@@ -85,8 +85,8 @@ func (chain *fakeChain) certifyBatch() {
 		header.ParentHash = chain.certificates[batch-2].Header.ComputeHash()
 	}
 	header.SealDigest = chain.seals[batch-uint64(parameters.SealLag)]
-	if parameters.AllowsParentSeal() && chain.findHandover(batch+1) == nil && chain.random.IntN(2) == 0 {
-		header.ParentSeal = chain.seals[batch-1]
+	if parameters.CountEarlySeals() > 0 && chain.findHandover(batch+1) == nil && chain.random.IntN(2) == 0 {
+		header.EarlySeals[0] = chain.seals[batch-1]
 	}
 	chain.certificates = append(chain.certificates, set.CertifyHeader(header, set.ListQuorum()...))
 }

@@ -144,7 +144,7 @@ func checkForgedCertificatesAreIgnored(t *testing.T, edits []testnet.Edit) {
 			c.chain.mutex.Lock()
 			defer c.chain.mutex.Unlock()
 			header := c.chain.certificates[request.Batch-1].Header
-			header.SealDigest, header.ParentSeal = nil, nil
+			header.SealDigest, header.EarlySeals[0] = nil, nil
 			return codec.Encode(retired.CertifyHeader(&header, retired.ListQuorum()...)), nil
 		})
 		for _, honest := range []*firm{c.firms[0], c.firms[2]} {

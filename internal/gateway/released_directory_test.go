@@ -33,7 +33,7 @@ func (c *cluster) loadReleasedSample() (sample releasedSample, owner *firm) {
 	for _, encoded := range sample.Certificates {
 		certificate := new(protocol.LeaderCertificate)
 		require.NoError(c, codec.Decode(encoded, certificate))
-		c.chain.certificates, c.chain.seals[certificate.Header.Batch-1] = append(c.chain.certificates, certificate), certificate.Header.ParentSeal
+		c.chain.certificates, c.chain.seals[certificate.Header.Batch-1] = append(c.chain.certificates, certificate), certificate.Header.EarlySeals[0]
 	}
 	c.chain.latest.RaiseValue(uint64(len(sample.Certificates)))
 	for member, acknowledged := range sample.Acknowledged {

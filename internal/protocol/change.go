@@ -47,7 +47,7 @@ type Change struct {
 	Leaving, Reinstated []MemberID
 	// Parameters is nil if they stay the same.
 	Parameters *Parameters
-	// Sites is in ascending order of member id. It must be empty unless GetFormat returns FormatV2.
+	// Sites is in ascending order of member id. It must be empty if GetFormat returns FormatV1.
 	Sites []SiteAssignment
 }
 

@@ -11,6 +11,7 @@ import (
 func (v *Verifier) BuildGenesisHeader() *Header {
 	return &Header{
 		Format:            v.MemberSet.Parameters.Format,
+		SealLag:           v.MemberSet.Parameters.getHeaderSealLag(),
 		ParentHash:        v.NetworkID,
 		TimeUnixMillis:    v.StartTimeUnixMillis - 1,
 		EpochStart:        1,
@@ -42,7 +43,7 @@ func (v *Verifier) CanNameNextSet(h *Header) bool {
 // DeriveChild returns the fields of the next header that parent determines.
 // previous is the verifier of parent's member set and v that of the child's;
 // they differ only after a handover. SeedMix is the value before the child's ticket.
-// The caller sets HistoryRoot, which needs the history tree.
+// Its seals are those that parent has made final. The caller sets HistoryRoot, which needs the history tree.
 func (v *Verifier) DeriveChild(parent *Header, previous *Verifier) *Header {
 	child := &Header{
 		Format:            v.MemberSet.Parameters.Format,
@@ -56,7 +57,10 @@ func (v *Verifier) DeriveChild(parent *Header, previous *Verifier) *Header {
 		NextMemberSetHash: parent.NextMemberSetHash,
 		Convicted:         parent.Convicted.Clone(),
 		Excluded:          parent.Excluded.Clone(),
+		SealLag:           v.MemberSet.Parameters.getHeaderSealLag(),
+		RaisesSealLag:     v.MemberSet.Parameters.SealLag > previous.MemberSet.Parameters.SealLag,
 	}
+	child.inheritSeals(parent)
 	if !previous.IsEpochEnd(parent) {
 		return child
 	}

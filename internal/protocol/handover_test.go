@@ -97,15 +97,15 @@ func TestRejectHandoverBeforeEpochEndOrWithRedundantUpdate(t *testing.T) {
 func TestSuccessorRules(t *testing.T) {
 	network := newShortEpochNetwork()
 	for expected, edit := range map[string]func(*protocol.MemberSet){
-		"fixed at genesis": func(set *protocol.MemberSet) { set.Parameters.SealLag++ },
-		"never reused":     func(set *protocol.MemberSet) { set.Members[7].ID, set.NextMemberID = 9, 10 },
-		"nextMemberID=10":  func(set *protocol.MemberSet) { set.NextMemberID++ },
-		"reinstated id=1":  func(set *protocol.MemberSet) { set.Reinstated = idList{1} },
-		"reinstated id=7":  func(set *protocol.MemberSet) { set.Reinstated = idList{7} },
-		"reinstated id=3":  func(set *protocol.MemberSet) { set.Reinstated = idList{3, 3} },
-		"changeCounter=0":  func(set *protocol.MemberSet) { set.ChangeCounter-- },
-		"key_sequence=0":   func(set *protocol.MemberSet) { set.Members[0].KeySequence = 0 },
-		`name="other"`:     func(set *protocol.MemberSet) { set.Members[0].Name = "other" },
+		"fixed before version 3": func(set *protocol.MemberSet) { set.Parameters.SealLag++ },
+		"never reused":           func(set *protocol.MemberSet) { set.Members[7].ID, set.NextMemberID = 9, 10 },
+		"nextMemberID=10":        func(set *protocol.MemberSet) { set.NextMemberID++ },
+		"reinstated id=1":        func(set *protocol.MemberSet) { set.Reinstated = idList{1} },
+		"reinstated id=7":        func(set *protocol.MemberSet) { set.Reinstated = idList{7} },
+		"reinstated id=3":        func(set *protocol.MemberSet) { set.Reinstated = idList{3, 3} },
+		"changeCounter=0":        func(set *protocol.MemberSet) { set.ChangeCounter-- },
+		"key_sequence=0":         func(set *protocol.MemberSet) { set.Members[0].KeySequence = 0 },
+		`name="other"`:           func(set *protocol.MemberSet) { set.Members[0].Name = "other" },
 	} {
 		set := network.BuildSuccession(mixedEdit).MemberSet
 		edit(set)

@@ -42,12 +42,25 @@ type Header struct {
 	Excluded Bitmap
 	// SealDigest is the sealed digest of batch Batch-SealLag, or nil if that batch is void.
 	SealDigest *Hash
-	// ParentSeal is the sealed digest of batch Batch-1, which is then final and is the next
-	// header's SealDigest. If it is nil, that header decides. See [Parameters.AllowsParentSeal].
-	ParentSeal *Hash
+	// EarlySeals[i] is the sealed digest of batch Batch-1-i, which is then final and is repeated by each later
+	// header up to the one that has it as SealDigest. If it is nil, that batch is open. See [Parameters.CountEarlySeals].
+	EarlySeals [MaxEarlySealCount]*Hash
+
+	// The remaining fields are zero before FormatV3.
+
+	// SealLag is that of the member set. It determines the number of encoded EarlySeals.
+	SealLag uint8
+	// RaisesSealLag marks the first header of a member set with a higher seal lag than its predecessor.
+	// SealDigest then belongs to the same batch as the parent's, and equals it.
+	RaisesSealLag bool
+	// RepeatedSeals has bit i set if the outcome of batch Batch-1-i was already final in the parent.
+	RepeatedSeals uint8
+	// LeadMillis is the coordinator's choice of how long before their slots the following batches open.
+	// Members clamp it to the range from RoundLeadMillis to MaxRoundLeadMillis.
+	LeadMillis uint32
 }
 
-// Transcode implements [codec.Value]. The size depends only on the format and the member count.
+// Transcode implements [codec.Value]. The size depends only on the member set.
 func (h *Header) Transcode(c *codec.Codec) {
 	h.Format.Transcode(c)
 	c.Uint64(&h.Batch)
@@ -69,9 +82,32 @@ func (h *Header) Transcode(c *codec.Codec) {
 	h.Convicted.Transcode(c)
 	h.Excluded.Transcode(c)
 	transcodePaddedDigest(c, &h.SealDigest)
-	if h.Format != FormatV1 {
-		transcodePaddedDigest(c, &h.ParentSeal)
+	if c.IsDecoding() {
+		h.EarlySeals, h.SealLag, h.RaisesSealLag, h.RepeatedSeals, h.LeadMillis = [MaxEarlySealCount]*Hash{}, 0, false, 0, 0
 	}
+	if h.Format >= FormatV3 {
+		c.Uint32(&h.LeadMillis)
+		c.Uint8(&h.SealLag)
+		if h.SealLag < 1 || h.SealLag > MaxSealLag {
+			c.Fail("seal_lag=%d, expected 1 to %d", h.SealLag, MaxSealLag)
+		}
+		c.Bool(&h.RaisesSealLag)
+		c.Uint8(&h.RepeatedSeals)
+	}
+	for index := range h.CountEarlySealFields() {
+		transcodePaddedDigest(c, &h.EarlySeals[index])
+	}
+}
+
+// CountEarlySealFields returns how many elements of EarlySeals the encoding of h has.
+func (h *Header) CountEarlySealFields() int {
+	switch h.Format {
+	case FormatV1:
+		return 0
+	case FormatV2:
+		return 1
+	}
+	return min(max(int(h.SealLag)-1, 0), MaxEarlySealCount)
 }
 
 // transcodePaddedDigest transcodes a presence byte and a hash, which is zero if *digest is nil.

@@ -14,6 +14,7 @@ const (
 	MaxPeriodMillis      = 3_600_000
 	MinEpochLength       = 4
 	MaxSealLag           = 8
+	MaxEarlySealCount    = MaxSealLag - 1
 	RoundTripLimitMillis = 60_000
 	BatchLimitMiB        = 64
 )
@@ -43,6 +44,9 @@ type Parameters struct {
 	RoundLeadMillis uint32 `json:"round_lead_ms"`
 	// MaxBatchMiB limits the content of a gateway batch. If it is not 0, a seal needs proof of availability.
 	MaxBatchMiB uint32 `json:"max_batch_mib"`
+
+	// MaxRoundLeadMillis limits [Header.LeadMillis]. It is 0 before FormatV3. Read it with GetMaxRoundLead.
+	MaxRoundLeadMillis uint32 `json:"max_round_lead_ms"`
 }
 
 // GetDefaultParameters returns a 500 ms period, a 250 ms time bound, epochs of
@@ -58,21 +62,31 @@ func (p Parameters) UpgradeFormat(maxRoundTripMillis uint32) Parameters {
 	return p
 }
 
+// UpgradeToVersion3 returns p, which is in FormatV2 or later, in FormatV3 with sealLag and the default limit of its lead.
+func (p Parameters) UpgradeToVersion3(sealLag uint32) Parameters {
+	const maxExtraLeadMillis = 500
+	p.Format, p.SealLag = FormatV3, sealLag
+	p.MaxRoundLeadMillis = uint32(min(uint64(p.RoundLeadMillis)+maxExtraLeadMillis, 9*uint64(p.PeriodMillis)/5))
+	return p
+}
+
 // ComputeDefaultLeadMillis returns three one-way trips plus 80 ms, and at most 0.8 periods.
 func ComputeDefaultLeadMillis(periodMillis, maxRoundTripMillis uint32) uint32 {
 	return uint32(min(3*uint64(maxRoundTripMillis)/2+80, 4*uint64(periodMillis)/5))
 }
 
-// Transcode implements [codec.Value]. FormatV1 starts with the period. FormatV2 starts with
+// Transcode implements [codec.Value]. FormatV1 starts with the period. Each later format starts with
 // its version number in four bytes, which is below MinPeriodMillis.
 func (p *Parameters) Transcode(c *codec.Codec) {
 	first := p.PeriodMillis
 	if p.Format != FormatV1 {
 		first = uint32(p.Format.GetVersion())
 	}
-	if c.Uint32(&first); c.IsDecoding() {
-		if *p = (Parameters{PeriodMillis: first}); first == uint32(FormatV2.GetVersion()) {
-			p.Format = FormatV2
+	c.Uint32(&first)
+	if c.IsDecoding() {
+		*p = Parameters{PeriodMillis: first}
+		if uint32(FormatV2.GetVersion()) <= first && first <= uint32(latestFormat.GetVersion()) {
+			p.Format = Format(first - 1)
 		}
 	}
 	if p.Format != FormatV1 {
@@ -86,15 +100,24 @@ func (p *Parameters) Transcode(c *codec.Codec) {
 		c.Uint32(&p.RoundLeadMillis)
 		c.Uint32(&p.MaxBatchMiB)
 	}
+	if p.Format >= FormatV3 {
+		c.Uint32(&p.MaxRoundLeadMillis)
+	}
 }
 
-// MarshalJSON returns all keys in FormatV2. FormatV1 has four, because its released verifiers refuse others.
+// MarshalJSON returns only the keys of p.Format, because its released verifiers refuse others.
 func (p Parameters) MarshalJSON() ([]byte, error) {
 	if p.Format == FormatV1 {
 		return fmt.Appendf(nil, `{"period_ms":%d,"max_time_error_ms":%d,"epoch_length":%d,"seal_lag":%d}`,
 			p.PeriodMillis, p.MaxTimeErrorMillis, p.EpochLength, p.SealLag), nil
 	}
 	type allFields Parameters
+	if p.Format == FormatV2 {
+		return json.Marshal(struct {
+			allFields
+			Hidden *uint32 `json:"max_round_lead_ms,omitempty"`
+		}{allFields: allFields(p)})
+	}
 	return json.Marshal(allFields(p))
 }
 
@@ -116,21 +139,31 @@ func (p Parameters) GetRoundLead() time.Duration {
 	return time.Duration(p.RoundLeadMillis) * time.Millisecond
 }
 
+// GetMaxRoundLead returns the longest time by which a batch opens before its slot. Before FormatV3 the lead is constant.
+func (p Parameters) GetMaxRoundLead() time.Duration {
+	return time.Duration(max(p.RoundLeadMillis, p.MaxRoundLeadMillis)) * time.Millisecond
+}
+
 // HasGateway reports whether a seal needs proof that its batch is available.
 func (p Parameters) HasGateway() bool { return p.MaxBatchMiB > 0 }
 
 // GetMaxBatchBytes returns MaxBatchMiB in bytes.
 func (p Parameters) GetMaxBatchBytes() int { return int(p.MaxBatchMiB) << 20 }
 
-// AllowsParentSeal reports whether a header may have a ParentSeal. With a seal lag above 2,
-// a restored member could lack the header that made a seal final.
-func (p Parameters) AllowsParentSeal() bool { return p.Format != FormatV1 && p.SealLag == 2 }
+// CountEarlySeals returns how many of the first [Header.EarlySeals] a header may set. FormatV2 has one field, and allows it
+// only with a seal lag of 2: with a higher one, a restored member could lack the header that made a seal final.
+func (p Parameters) CountEarlySeals() int {
+	if p.Format >= FormatV3 || p.Format == FormatV2 && p.SealLag == 2 {
+		return int(p.SealLag) - 1
+	}
+	return 0
+}
 
 // Validate returns nil if every parameter is within its limits.
 func (p Parameters) Validate() error {
 	switch {
-	case p.Format > FormatV2:
-		return fmt.Errorf("version=%s, expected 1 or 2", p.Format)
+	case p.Format > latestFormat:
+		return fmt.Errorf("version=%s, expected 1, 2 or 3", p.Format)
 	case p.PeriodMillis < MinPeriodMillis || p.PeriodMillis > MaxPeriodMillis:
 		return fmt.Errorf("period_ms=%d, expected %d to %d", p.PeriodMillis, MinPeriodMillis, MaxPeriodMillis)
 	case p.MaxTimeErrorMillis < 1 || p.MaxTimeErrorMillis > MaxPeriodMillis:
@@ -147,6 +180,11 @@ func (p Parameters) Validate() error {
 		return fmt.Errorf("round_lead_ms=%d, expected less than period_ms=%d", p.RoundLeadMillis, p.PeriodMillis)
 	case p.MaxBatchMiB > BatchLimitMiB:
 		return fmt.Errorf("max_batch_mib=%d, expected 0 to %d", p.MaxBatchMiB, BatchLimitMiB)
+	case p.Format < FormatV3 && p.MaxRoundLeadMillis != 0:
+		return fmt.Errorf("max_round_lead_ms=%d, expected none before version 3", p.MaxRoundLeadMillis)
+	case p.Format >= FormatV3 && (p.MaxRoundLeadMillis < p.RoundLeadMillis || p.MaxRoundLeadMillis >= 2*p.PeriodMillis):
+		return fmt.Errorf("max_round_lead_ms=%d, expected from round_lead_ms=%d to less than twice period_ms=%d",
+			p.MaxRoundLeadMillis, p.RoundLeadMillis, p.PeriodMillis)
 	}
 	return nil
 }
@@ -154,8 +192,10 @@ func (p Parameters) Validate() error {
 // validateSuccessor returns nil if the next member set may have the parameters next.
 func (p Parameters) validateSuccessor(next Parameters) error {
 	switch {
-	case next.SealLag != p.SealLag:
-		return fmt.Errorf("seal_lag=%d, expected %d: it is fixed at genesis", next.SealLag, p.SealLag)
+	case next.Format < FormatV3 && next.SealLag != p.SealLag:
+		return fmt.Errorf("seal_lag=%d, expected %d: it is fixed before version 3", next.SealLag, p.SealLag)
+	case next.SealLag != p.SealLag && next.SealLag != p.SealLag+1:
+		return fmt.Errorf("seal_lag=%d, expected %d or %d: one change raises it by at most 1", next.SealLag, p.SealLag, p.SealLag+1)
 	case next.Format < p.Format:
 		return fmt.Errorf("version=%s, expected at least %s: it never decreases", next.Format, p.Format)
 	case p.HasGateway() && !next.HasGateway():

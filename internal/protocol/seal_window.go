@@ -15,11 +15,22 @@ type SealSchedule struct {
 	Upload time.Duration
 }
 
+// ComputeSealDeadline returns the time from the start of a batch's slot until members may anchor the header that voids it.
+// The adaptive lead of FormatV3 takes at most one period from it, and none from a seal lag below 3. The deadline
+// is thus constant within a member set, and never earlier than with a seal lag of 2 in FormatV2.
+func (p Parameters) ComputeSealDeadline() time.Duration {
+	lead := p.GetRoundLead()
+	if p.SealLag > 2 {
+		lead = min(p.GetMaxRoundLead(), lead+p.GetPeriod())
+	}
+	return time.Duration(p.SealLag)*p.GetPeriod() - lead
+}
+
 // ComputeSealSchedule returns the schedule at the longest round trip of p.
 func (p Parameters) ComputeSealSchedule() SealSchedule {
 	period, roundTrip := p.GetPeriod(), p.GetMaxRoundTrip()
 	// The certificate takes one trip to the leader, and the seal one to the members, before the recording batch opens.
-	schedule := SealSchedule{Window: time.Duration(p.SealLag)*period - p.GetRoundLead() - roundTrip, MinCollection: period * 2 / 5, Upload: period * 2 / 5}
+	schedule := SealSchedule{Window: p.ComputeSealDeadline() - roundTrip, MinCollection: period * 2 / 5, Upload: period * 2 / 5}
 	schedule.MaxCollection = schedule.Window - schedule.Upload - roundTrip - storageTime
 	return schedule
 }

@@ -166,10 +166,8 @@ func (v *Verifier) CheckHeaderLayout(header *Header) error {
 	case header.Convicted.GetSize() != v.GetMemberCount() || header.Excluded.GetSize() != v.GetMemberCount():
 		return fmt.Errorf("%w: header bitmap sizes are %d and %d, expected %d",
 			ErrMalformed, header.Convicted.GetSize(), header.Excluded.GetSize(), v.GetMemberCount())
-	case header.ParentSeal != nil && (!parameters.AllowsParentSeal() || header.Batch < 2):
-		return fmt.Errorf("%w: parent_seal with batch=%d seal_lag=%d, expected a batch above 1 and a seal lag of 2", ErrMalformed, header.Batch, parameters.SealLag)
 	}
-	return nil
+	return v.checkSealLayout(header)
 }
 
 // VerifySeal returns nil if claim is the signature of the leader of header, a header of v's member set.

@@ -5,7 +5,8 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
-// MaxNewConvictionCount is how many members one header may add to the convicted bitmap.
+// MaxNewConvictionCount is how many members one header may add to the convicted bitmap before format version 3.
+// In every version it is how many proofs a proposal may carry, which bounds its size and the cost of its verification.
 const MaxNewConvictionCount = 2
 
 // Ticket announces the sender's own ticket before a slot.
@@ -40,6 +41,12 @@ func (m *Anchor) Transcode(c *codec.Codec) {
 	codec.Optional(c, &m.Availability)
 }
 
+// EarlySealProof is the leader's signature of an early seal, and the availability of its batch. Either may be nil.
+type EarlySealProof struct {
+	Signature    *protocol.Signature
+	Availability *protocol.Availability
+}
+
 // Proposal is a coordinator's signed header.
 type Proposal struct {
 	Statement protocol.Statement
@@ -49,9 +56,8 @@ type Proposal struct {
 	SealSignature *protocol.Signature
 	// Availability belongs to Header.SealDigest.
 	Availability *protocol.Availability
-	// ParentSealSignature and ParentAvailability are the same for Header.ParentSeal.
-	ParentSealSignature *protocol.Signature
-	ParentAvailability  *protocol.Availability
+	// EarlySealProofs are the same for each of Header.EarlySeals that the parent lacks.
+	EarlySealProofs [protocol.MaxEarlySealCount]EarlySealProof
 	// Evidence proves the header's new convictions.
 	Evidence []protocol.Evidence
 	// StampPath leads from the receiver's stamp root to Header.StampsRoot.
@@ -68,8 +74,11 @@ func (m *Proposal) Transcode(c *codec.Codec) {
 	m.Header.Transcode(c)
 	codec.Optional(c, &m.SealSignature)
 	codec.Optional(c, &m.Availability)
-	codec.Optional(c, &m.ParentSealSignature)
-	codec.Optional(c, &m.ParentAvailability)
+	// A stored proposal of version 1 has one empty proof.
+	for index := range max(1, m.Header.CountEarlySealFields()) {
+		codec.Optional(c, &m.EarlySealProofs[index].Signature)
+		codec.Optional(c, &m.EarlySealProofs[index].Availability)
+	}
 	codec.Slice(c, &m.Evidence, MaxNewConvictionCount)
 	codec.Optional(c, &m.StampPath)
 }

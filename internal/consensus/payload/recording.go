@@ -6,33 +6,33 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// A header records the outcome of the due batch, SealLag earlier, and may record the seal of its parent, which the next header
-// must then repeat. Only the former can void a batch, so only its omission is audited. See journal/decisions/early-seals.md.
+// A header records the outcome of the due batch, SealLag earlier, and may record the seals of later batches, which the following
+// headers must then repeat. Only the former can void a batch, so only its omission is audited. See journal/decisions/early-seals.md.
 
-// isDueSealFinal reports whether the head has recorded the seal of the due batch. The head's certificate
+// isDueSealFinal reports whether the next header's parent has recorded the outcome of the due batch. Its certificate
 // then stands for the leader's signature, the availability and the due batch's certificate, and no other claim matters.
-func (s *Seals) isDueSealFinal() bool { return s.member.Head.Header.ParentSeal != nil }
+func (s *Seals) isDueSealFinal() bool { return s.member.Child.HasInheritedOutcome() }
 
 // sendToCoordinator repeats this member's seal of the head by datagram for half a period, because a
 // stream's retransmission of a lost packet would miss the next proposal.
 func (s *Seals) sendToCoordinator(seal *wire.Seal) {
 	m := s.member
-	if coordinator := m.GetCoordinatorPeer(); m.GetParameters().AllowsParentSeal() && seal.Batch == m.Head.Header.Batch && coordinator != m.Self {
+	if coordinator := m.GetCoordinatorPeer(); m.GetParameters().CountEarlySeals() > 0 && seal.Batch == m.Head.Header.Batch && coordinator != m.Self {
 		endsAt := m.Now.Monotonic + m.ScalePeriod(0.5)
 		s.sender.SendUntil(func() bool { return m.Now.Monotonic >= endsAt || m.Head.Header.Batch > seal.Batch }, seal, coordinator)
 	}
 }
 
-// RecordSeals sets the seals of header, the head's child, and adds their proofs to proposal. due is the lowest claim of the due batch, or nil.
+// RecordSeals adds new seals to header, a result of DeriveHeader, and their proofs to proposal. due is the lowest claim of the due batch, or nil.
 func (s *Seals) RecordSeals(header *protocol.Header, proposal *wire.Proposal, due *protocol.SealClaim) {
-	head := s.member.Head.Header
-	if s.isDueSealFinal() {
-		header.SealDigest = head.ParentSeal
-	} else if due != nil {
+	if due != nil && !s.isDueSealFinal() {
 		header.SealDigest, proposal.SealSignature = &due.Digest, &due.Signature
 	}
-	if held := s.verified[head.Batch]; len(held) > 0 && s.member.GetParameters().AllowsParentSeal() {
-		header.ParentSeal, proposal.ParentSealSignature = new(held[0].Digest), new(held[0].Signature)
+	for index := range s.member.GetParameters().CountEarlySeals() {
+		batch := header.Batch - 1 - uint64(index)
+		if claims := s.verified[batch]; len(claims) > 0 && header.EarlySeals[index] == nil && !s.member.IsOpenBatchMissing(batch) {
+			header.EarlySeals[index], proposal.EarlySealProofs[index].Signature = new(claims[0].Digest), new(claims[0].Signature)
+		}
 	}
 	s.CopyProofs(header, proposal, proposal)
 }
@@ -43,7 +43,10 @@ func (s *Seals) needsDueProof(header *protocol.Header) bool {
 
 // NeedsProof reports whether header, a new child of the head, is the first to record some seal.
 func (s *Seals) NeedsProof(header *protocol.Header) bool {
-	return s.needsDueProof(header) || header.ParentSeal != nil
+	for range header.IterateNewEarlySeals() {
+		return true
+	}
+	return s.needsDueProof(header)
 }
 
 // CopyProofs gives destination the signatures that header needs from source, which is verified, and their cached availability.
@@ -51,25 +54,38 @@ func (s *Seals) CopyProofs(header *protocol.Header, destination, source *wire.Pr
 	if s.needsDueProof(header) {
 		destination.SealSignature, destination.Availability = source.SealSignature, s.FindAvailability(s.getDueBatch(), *header.SealDigest)
 	}
-	if header.ParentSeal != nil {
-		destination.ParentSealSignature, destination.ParentAvailability = source.ParentSealSignature, s.FindAvailability(s.member.Head.Header.Batch, *header.ParentSeal)
+	for batch, digest := range header.IterateNewEarlySeals() {
+		index := header.Batch - 1 - batch
+		destination.EarlySealProofs[index] = wire.EarlySealProof{
+			Signature: source.EarlySealProofs[index].Signature, Availability: s.FindAvailability(batch, *digest),
+		}
 	}
 }
 
-// VerifyProofs decides whether proposal, a copy from sender, proves the seals that header is the first to record.
-// The verdict is pending while the due batch's certificate is missing, and the coordinator is then asked for it.
-func (s *Seals) VerifyProofs(sender *local.Peer, header *protocol.Header, proposal *wire.Proposal) Verdict {
-	isProven := func(batch uint64, digest protocol.Hash, signature *protocol.Signature, availability *protocol.Availability) bool {
-		return signature != nil && s.addSeal(sender, batch, protocol.SealClaim{Digest: digest, Signature: *signature}, availability)
+// VerifyProofs decides whether proposal, a copy from sender, proves the seals that header is the first to record. The caller
+// checks with IsChild that header marks only its parent's seals as repeated.
+func (s *Seals) VerifyProofs(sender *local.Peer, header *protocol.Header, proposal *wire.Proposal) (verdict Verdict) {
+	for batch, digest := range header.IterateNewEarlySeals() {
+		proof := proposal.EarlySealProofs[header.Batch-1-batch]
+		verdict = max(verdict, s.verifyProof(sender, batch, *digest, proof.Signature, proof.Availability))
 	}
+	if verdict != VerdictInvalid && s.needsDueProof(header) {
+		verdict = max(verdict, s.verifyProof(sender, s.getDueBatch(), *header.SealDigest, proposal.SealSignature, proposal.Availability))
+	}
+	return verdict
+}
+
+// verifyProof is pending while the certificate of batch is missing, and then asks the coordinator for it.
+func (s *Seals) verifyProof(
+	sender *local.Peer, batch uint64, digest protocol.Hash, signature *protocol.Signature, availability *protocol.Availability,
+) Verdict {
 	switch {
-	case header.ParentSeal != nil && !isProven(s.member.Head.Header.Batch, *header.ParentSeal, proposal.ParentSealSignature, proposal.ParentAvailability):
+	case signature == nil:
 		return VerdictInvalid
-	case !s.needsDueProof(header):
-	case proposal.SealSignature != nil && s.IsDueBatchMissing():
+	case s.member.IsOpenBatchMissing(batch):
 		s.RequestOpenBatches(s.member.GetCoordinatorPeer())
 		return VerdictPending
-	case !isProven(s.getDueBatch(), *header.SealDigest, proposal.SealSignature, proposal.Availability):
+	case !s.addSeal(sender, batch, protocol.SealClaim{Digest: digest, Signature: *signature}, availability):
 		return VerdictInvalid
 	}
 	return VerdictValid

@@ -43,21 +43,29 @@ func (view *View) FindTicketInput(batch uint64) (input signer.TicketInput, isOpe
 	return signer.TicketInput{Seed: header.Seed, Batch: batch}, batch == header.Batch && !view.IsAwaitingSet
 }
 
+// GetMaxNewConvictionCount returns how many members the next header may add to the convicted bitmap.
+func (view *View) GetMaxNewConvictionCount() int {
+	if view.Child.Format >= protocol.FormatV3 {
+		return view.Verifier.GetMemberCount()
+	}
+	return wire.MaxNewConvictionCount
+}
+
 // IsChild reports whether proposal can be the head's child, with winner as its ticket. The caller
-// checks what the coordinator chooses: the time, the new seals, the next member set and the new convictions.
+// checks what the coordinator chooses: the time, the lead, the new seals, the next member set and the new convictions.
 func (view *View) IsChild(proposal verify.Proposal, winner *verify.Ticket) bool {
 	actual, expected := proposal.GetHeader(), view.DeriveHeader(winner)
 	if actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header) {
 		return false
 	}
 	if inherited, proposed := expected.Convicted, actual.Convicted; proposed.GetSize() != inherited.GetSize() ||
-		inherited.Subtract(proposed).CountMembers() > 0 || proposed.Subtract(inherited).CountMembers() > wire.MaxNewConvictionCount {
+		inherited.Subtract(proposed).CountMembers() > 0 || proposed.Subtract(inherited).CountMembers() > view.GetMaxNewConvictionCount() {
 		return false
 	}
-	if !actual.RepeatsParentSeal(view.Head.Header) || view.Verifier.CheckHeaderLayout(actual) != nil {
+	if !actual.KeepsSeals(view.Child) || view.Verifier.CheckHeaderLayout(actual) != nil {
 		return false
 	}
-	expected.ParentSeal = actual.ParentSeal
+	expected.EarlySeals, expected.LeadMillis = actual.EarlySeals, actual.LeadMillis
 	expected.TimeUnixMillis, expected.AnchorsRoot, expected.StampsRoot = actual.TimeUnixMillis, actual.AnchorsRoot, actual.StampsRoot
 	expected.NextMemberSetHash, expected.Convicted, expected.SealDigest = actual.NextMemberSetHash, actual.Convicted, actual.SealDigest
 	return expected.ComputeHash() == proposal.GetStatement().HeaderHash

@@ -42,7 +42,7 @@ func ComputeStateBatch(number uint64, parameters protocol.Parameters) uint64 {
 // GetStateBatch is [ComputeStateBatch] for batch.
 func (batch *Batch) GetStateBatch() uint64 { return ComputeStateBatch(batch.Number, batch.Parameters) }
 
-// GetRecordingBatch returns the batch whose header records batch as sealed or void.
+// GetRecordingBatch returns the batch whose header records batch as sealed or void, unless a handover before it raises the seal lag.
 func (batch *Batch) GetRecordingBatch() uint64 {
 	return batch.Number + uint64(batch.Parameters.SealLag)
 }
@@ -222,16 +222,16 @@ func (chain *Chain) WaitForOpenBatch(ctx context.Context, number uint64) (*Batch
 
 // WaitForSeal returns the first batch whose header makes the given one final, and the sealed digest, which is nil for void.
 func (chain *Chain) WaitForSeal(ctx context.Context, number uint64) (recording *Batch, digest *protocol.Hash, err error) {
-	child, err := chain.WaitForBatch(ctx, number+1)
-	if err != nil {
-		return nil, nil, err
-	} else if child.Header.ParentSeal != nil {
-		return child, child.Header.ParentSeal, nil
+	for later := number + 1; later <= number+protocol.MaxSealLag; later++ {
+		recording, err = chain.WaitForBatch(ctx, later)
+		if err != nil {
+			return nil, nil, err
+		}
+		if digest, isFinal := recording.Verifier.FindOutcome(recording.Header, number); isFinal {
+			return recording, digest, nil
+		}
 	}
-	if recording, err = chain.WaitForBatch(ctx, number+uint64(child.Parameters.SealLag)); err != nil {
-		return nil, nil, err
-	}
-	return recording, recording.Header.SealDigest, nil
+	return nil, nil, fmt.Errorf("none of the %d headers after batch=%d records its outcome", protocol.MaxSealLag, number)
 }
 
 // SignWithIdentity returns the member's signature of a run or a record.

@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/stream"
@@ -87,8 +88,7 @@ func (server *Server) buildProof(ctx, waitCtx context.Context, number, index uin
 	} else if err != nil {
 		return nil, api.NewProblem(document.ProblemCatchingUp, "the node did not supply the seal: %v", err)
 	}
-	isEarly := recording.Number < proof.Descriptor.Batch+uint64(recording.Parameters.SealLag)
-	proof.Seal = protocol.SealProof{IsFinal: true, IsEarly: isEarly, Certificate: *recording.Certificate}
+	proof.Seal = protocol.BuildSealProof(recording.Certificate, proof.Descriptor.Batch)
 	return proof, nil
 }
 
@@ -100,8 +100,11 @@ func (server *Server) buildInclusion(ctx context.Context, number, index uint64) 
 	} else if index >= uint64(outcome.Link.EntryCount) {
 		return nil, api.NewProblem(document.ProblemEntryNotFound, "index=%d, expected less than %d, the entry_count of batch %d", index, outcome.Link.EntryCount, number)
 	}
-	proof, stateLag := new(entry.Proof), entry.ComputeStateLag(server.Chain.FindVerifier(number).MemberSet.Parameters)
-	for outcome.Batch < number+stateLag || outcome.Descriptor == nil {
+	getStateBatch := func(batch uint64) uint64 {
+		return chain.ComputeStateBatch(batch, server.Chain.FindVerifier(batch).MemberSet.Parameters)
+	}
+	proof := new(entry.Proof)
+	for getStateBatch(outcome.Batch) < number || outcome.Descriptor == nil {
 		if outcome.Link.EntryCount > 0 {
 			proof.Links = append(proof.Links, outcome.Link)
 		}
@@ -110,7 +113,7 @@ func (server *Server) buildInclusion(ctx context.Context, number, index uint64) 
 		}
 	}
 	proof.Descriptor = *outcome.Descriptor
-	proof.Links = slices.DeleteFunc(proof.Links, func(link entry.Link) bool { return link.Batch+stateLag > outcome.Batch })
+	proof.Links = slices.DeleteFunc(proof.Links, func(link entry.Link) bool { return link.Batch > getStateBatch(outcome.Batch) })
 	if err := server.proofLoads.Acquire(server.Lifetime, 1); err != nil { // ctx limits only the wait for batches, and may have ended.
 		return nil, err
 	}

@@ -100,7 +100,7 @@ func (reader *Reader) findStateBefore(ctx context.Context, number uint64) (*stre
 	for sealing := number - 1 + entry.ComputeStateLag(reader.Chain.GetLatest().Parameters); sealing >= streamStart; sealing-- {
 		if batch, digest, err := reader.findSeal(ctx, sealing); err != nil {
 			return nil, err
-		} else if digest != nil {
+		} else if digest != nil && batch.GetStateBatch() < number {
 			return reader.fetchSealedState(ctx, batch, *digest)
 		}
 	}

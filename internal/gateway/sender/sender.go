@@ -57,8 +57,8 @@ func (sender *sender) hasTurn(batch *chain.Batch) bool {
 // waitForFinalBatches lets the run for batch repeat the entries that a leader has just omitted.
 func (sender *sender) waitForFinalBatches(ctx context.Context, batch *chain.Batch) {
 	finalBatch := batch.Number - uint64(batch.Parameters.SealLag)
-	if batch.Header.ParentSeal != nil {
-		finalBatch = batch.Number - 1
+	for batch.Header.FindEarlySeal(finalBatch+1) != nil {
+		finalBatch++
 	}
 	ctx, cancel := context.WithDeadline(ctx, batch.ReceivedAt.Add(batch.Parameters.GetPeriod()/applyWaitDivisor))
 	defer cancel()

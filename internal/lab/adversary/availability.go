@@ -72,8 +72,8 @@ func citeUnavailableSeal(l *Liar, p packet, anchor *wire.Anchor) ([]packet, bool
 }
 
 func proposeUnavailableSeal(l *Liar, d draft) bool {
-	if forged := l.buildUnavailableSeal(d.parent.Batch, d.proposal.ParentAvailability); forged != nil && l.view.verifier.MemberSet.Parameters.AllowsParentSeal() {
-		d.header.ParentSeal, d.proposal.ParentSealSignature, d.proposal.ParentAvailability = &forged.Claim.Digest, &forged.Claim.Signature, forged.Availability
+	if forged := l.buildUnavailableSeal(d.parent.Batch, d.proposal.EarlySealProofs[0].Availability); forged != nil && l.view.verifier.MemberSet.Parameters.CountEarlySeals() > 0 {
+		d.header.EarlySeals[0], d.proposal.EarlySealProofs[0].Signature, d.proposal.EarlySealProofs[0].Availability = &forged.Claim.Digest, &forged.Claim.Signature, forged.Availability
 		return true
 	}
 	forged := l.buildUnavailableSeal(d.header.Batch-uint64(l.view.verifier.MemberSet.Parameters.SealLag), d.proposal.Availability)
@@ -85,6 +85,6 @@ func proposeUnavailableSeal(l *Liar, d draft) bool {
 
 func stripAvailability(_ *Liar, p packet, forwarded *wire.ForwardedProposal) ([]packet, bool) {
 	stripped := *forwarded
-	stripped.Proposal.Availability, stripped.Proposal.ParentAvailability = nil, nil
-	return []packet{p.replaceBody(&stripped)}, forwarded.Proposal.Availability != nil || forwarded.Proposal.ParentAvailability != nil
+	stripped.Proposal.Availability, stripped.Proposal.EarlySealProofs[0].Availability = nil, nil
+	return []packet{p.replaceBody(&stripped)}, forwarded.Proposal.Availability != nil || forwarded.Proposal.EarlySealProofs[0].Availability != nil
 }

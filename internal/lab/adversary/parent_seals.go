@@ -17,15 +17,15 @@ func ListParentSealBehaviours() []string { return listNames(listParentSealBehavi
 
 // forgeParentSeal keeps the signature of the leader's digest, or sends none.
 func forgeParentSeal(l *Liar, d draft) bool {
-	if d.header.ParentSeal = new(protocol.Hash); l.drawIndex("parent seal", d.header.Round, 2) == 0 {
-		d.proposal.ParentSealSignature = nil
+	if d.header.EarlySeals[0] = new(protocol.Hash); l.drawIndex("parent seal", d.header.Round, 2) == 0 {
+		d.proposal.EarlySealProofs[0].Signature = nil
 	}
 	return d.header.Format != protocol.FormatV1
 }
 
 func omitParentSeal(_ *Liar, d draft) bool {
-	hasSeal := d.header.ParentSeal != nil
-	d.header.ParentSeal, d.proposal.ParentSealSignature, d.proposal.ParentAvailability = nil, nil, nil
+	hasSeal := d.header.EarlySeals[0] != nil
+	d.header.EarlySeals[0], d.proposal.EarlySealProofs[0].Signature, d.proposal.EarlySealProofs[0].Availability = nil, nil, nil
 	return hasSeal
 }
 
@@ -35,7 +35,7 @@ func substituteParentSeal(l *Liar, d draft) bool {
 		return false
 	}
 	statement := d.parent.BuildSealStatement(protocol.Hash{0xff})
-	d.header.ParentSeal, d.proposal.ParentSealSignature = &statement.Digest, new(l.view.signIdentity(d.parent.Leader, statement))
+	d.header.EarlySeals[0], d.proposal.EarlySealProofs[0].Signature = &statement.Digest, new(l.view.signIdentity(d.parent.Leader, statement))
 	return true
 }
 
@@ -46,5 +46,5 @@ func contradictParentSeal(l *Liar, d draft) bool {
 		statement := sealed.BuildSealStatement(protocol.Hash{})
 		d.header.SealDigest, d.proposal.SealSignature = &statement.Digest, new(l.view.signIdentity(sealed.Leader, statement))
 	}
-	return d.parent.ParentSeal != nil
+	return d.parent.EarlySeals[0] != nil
 }

@@ -94,8 +94,10 @@ func (c *meter) computeCompanions(window span, members []protocol.MemberID) (com
 
 // findSealOutcome returns the first header that decides the seal of batch, if a client saw it, and the digest unless the batch is void.
 func (c *chainIndex) findSealOutcome(batch uint64) (deciding *certifiedHeader, digest *protocol.Hash) {
-	if child := c.byBatch[batch+1]; child != nil && child.ParentSeal != nil {
-		return child, child.ParentSeal
+	for later := batch + 1; later <= batch+protocol.MaxEarlySealCount; later++ {
+		if header := c.byBatch[later]; header != nil && header.FindEarlySeal(batch) != nil {
+			return header, header.FindEarlySeal(batch)
+		}
 	}
 	if deciding = c.findRecordingHeader(batch); deciding != nil {
 		digest = deciding.SealDigest

@@ -66,7 +66,7 @@ func TestParentSealIsFinalOneSlotEarlier(t *testing.T) {
 	t.Parallel()
 	f := newFixtureWithLead(t, func(header *protocol.Header) {
 		if header.Batch > 1 {
-			header.ParentSeal = new(getDigest(header.Batch - 1))
+			header.EarlySeals[0] = new(getDigest(header.Batch - 1))
 		}
 		if header.Batch == 12 {
 			header.SealDigest = nil

@@ -66,7 +66,7 @@ func (c *entryChecker) checkProofs(result *Result) { c.applications.CheckProofs(
 func (c *entryChecker) checkStatuses(result *Result) {
 	for _, records := range c.applications {
 		for member, batch := range iterateStream(records) {
-			if header, recording := c.byBatch[batch.Batch], c.byBatch[batch.Batch+uint64(c.parameters.SealLag)]; header != nil && recording != nil {
+			if header, recording := c.byBatch[batch.Batch], c.findRecordingHeader(batch.Batch); header != nil && recording != nil {
 				isValid := (batch.Status == document.SealVoid) == (recording.SealDigest == nil) && (batch.Status != document.SealInvalid || c.isLiar[header.Leader])
 				result.judgeCase(isValid, "member=%d streamed batch=%d of leader=%d as %s, and its seal is %s", member, batch.Batch, header.Leader, batch.Status, formatSeal(recording.SealDigest))
 			}

@@ -94,10 +94,13 @@ func (c *evidenceChecker) listReceipts() (receipts []history.Record) {
 		case record.Sent != nil && sealsToPrepare[record.Sent.Statement] != nil:
 			header := sealsToPrepare[record.Sent.Statement]
 			delete(sealsToPrepare, record.Sent.Statement)
-			addSeal(record.Sent.Member, header.Batch-1, header.ParentSeal)
+			for batch, digest := range header.IterateNewEarlySeals() {
+				addSeal(record.Sent.Member, batch, digest)
+			}
 			// The repetition of an early seal comes without a signature.
-			if parent := c.byBatch[header.Batch-1]; header.Format == protocol.FormatV1 || parent != nil && parent.ParentSeal == nil {
-				addSeal(record.Sent.Member, header.Batch-uint64(c.parameters.SealLag), header.SealDigest)
+			parent, dueBatch := c.byBatch[header.Batch-1], header.Batch-c.trust.GetSealLag(header.Batch)
+			if header.Format == protocol.FormatV1 || parent != nil && parent.FindEarlySeal(dueBatch) == nil && !header.RaisesSealLag {
+				addSeal(record.Sent.Member, dueBatch, header.SealDigest)
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package check
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/protocol"
@@ -22,7 +21,7 @@ type sealChecker struct{ *availability }
 
 // findRecordingHeader returns the header that records the seal of batch, or nil if no client saw it.
 func (c *chainIndex) findRecordingHeader(batch uint64) *certifiedHeader {
-	return c.byBatch[batch+uint64(c.parameters.SealLag)]
+	return c.byBatch[c.trust.FindRecordingBatch(batch)]
 }
 
 func (c *sealChecker) checkSealAgreement(result *Result) {
@@ -39,10 +38,12 @@ func (c *sealChecker) checkSealAgreement(result *Result) {
 			result.judgeCase(actual == outcomes[seal.Batch], "batch=%d ended as %s and, at %s, as %s", seal.Batch, outcomes[seal.Batch], c.formatInstant(record.At), actual)
 		}
 	}
-	for _, child := range c.batches {
-		if recording := c.findRecordingHeader(child.Batch - 1); child.ParentSeal != nil && recording != nil {
-			result.judgeCase(formatSeal(recording.SealDigest) == formatSeal(child.ParentSeal),
-				"batch=%d was final as %s, and ended as %s", child.Batch-1, child.ParentSeal, formatSeal(recording.SealDigest))
+	for _, header := range c.batches {
+		for batch, digest := range header.IterateEarlySeals() {
+			if recording := c.findRecordingHeader(batch); recording != nil {
+				result.judgeCase(formatSeal(recording.SealDigest) == formatSeal(digest),
+					"batch=%d was final as %s, and ended as %s", batch, digest, formatSeal(recording.SealDigest))
+			}
 		}
 	}
 	if len(submitted) == 0 {
@@ -70,9 +71,12 @@ func (c *sealChecker) checkTimelySeals(result *Result) {
 		if header == nil || recording == nil || header.Leader != answer.Member {
 			continue
 		}
-		period := min(c.getParameters(header.Header).GetPeriod(), c.getParameters(recording.Header).GetPeriod())
-		lead := max(c.getParameters(header.Header).GetRoundLead(), c.getParameters(recording.Header).GetRoundLead())
-		deadline := convertMillis(header.certificate.SlotStartUnixMillis).Add(time.Duration(c.parameters.SealLag)*period - lead - period/2 - c.clock.getOffset(record.At))
+		// Across a handover, the shorter period and the longer leads apply.
+		strictest, later := c.getParameters(header.Header), c.getParameters(recording.Header)
+		strictest.PeriodMillis, strictest.SealLag = min(strictest.PeriodMillis, later.PeriodMillis), later.SealLag
+		strictest.RoundLeadMillis = max(strictest.RoundLeadMillis, later.RoundLeadMillis)
+		strictest.MaxRoundLeadMillis = max(strictest.MaxRoundLeadMillis, later.MaxRoundLeadMillis)
+		deadline := convertMillis(header.certificate.SlotStartUnixMillis).Add(strictest.ComputeSealDeadline() - strictest.GetPeriod()/2 - c.clock.getOffset(record.At))
 		if record.At > deadline {
 			lateCount++
 			continue

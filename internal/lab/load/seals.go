@@ -30,7 +30,7 @@ func (g *generator) handleSeals(ctx context.Context, m *member, certificate *doc
 	}
 	g.group.Go(func() {
 		parameters := g.trust.GetLatestVerifier().MemberSet.Parameters
-		sealWindow := time.Duration(parameters.SealLag)*period - parameters.GetRoundLead()
+		sealWindow := parameters.ComputeSealDeadline()
 		random := g.newRandom(1<<63 | certificate.Batch)
 		switch choice := random.Float64(); {
 		case choice < mix.NeverShare:

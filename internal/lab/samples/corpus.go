@@ -45,11 +45,12 @@ type corpusBuilder struct {
 }
 
 // BuildCorpus returns the valid documents, the directed cases and mutantCount
-// random mutants, each with the verdict of package document. h must come from BuildUpgradedHistory.
+// random mutants, each with the verdict of package document. h must come from BuildVersion3History.
 func (h *History) BuildCorpus(points InvalidPoints, seed uint64, mutantCount int) []Case {
 	b := &corpusBuilder{History: h, points: points, random: rand.New(rand.NewPCG(seed, 0))}
 	documents := h.BuildDocuments()
 	maps.Copy(documents, h.BuildVersion2Documents())
+	maps.Copy(documents, h.BuildVersion3Documents())
 	names := listSortedKeys(documents)
 	for _, name := range names {
 		content := document.EncodeIndented(documents[name])
@@ -71,7 +72,7 @@ func (h *History) BuildCorpus(points InvalidPoints, seed uint64, mutantCount int
 
 func selectTrust(name string) TrustLevel {
 	switch name {
-	case "genesis", "genesis-with-sites":
+	case "genesis", "genesis-with-sites", "genesis-version-3":
 		return TrustNone
 	case "handover", "handovers":
 		return TrustGenesis

@@ -18,8 +18,8 @@ func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
 	require.NoError(t, err)
 	var points InvalidPoints
 	require.NoError(t, json.Unmarshal(content, &points))
-	cases := BuildUpgradedHistory().BuildCorpus(points, 1, 300)
-	require.Equal(t, cases, BuildUpgradedHistory().BuildCorpus(points, 1, 300))
+	cases := BuildVersion3History().BuildCorpus(points, 1, 300)
+	require.Equal(t, cases, BuildVersion3History().BuildCorpus(points, 1, 300))
 
 	verdicts := map[string]bool{}
 	for _, entry := range cases {
@@ -35,16 +35,19 @@ func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
 	for name := range BuildUpgradedHistory().BuildVersion2Documents() {
 		assert.True(t, verdicts[name], name)
 	}
+	for name := range BuildVersion3History().BuildVersion3Documents() {
+		assert.True(t, verdicts[name], name)
+	}
 	for name, isValid := range verdicts {
-		if strings.HasPrefix(name, "version 2") {
+		if strings.HasPrefix(name, "version 2") || strings.HasPrefix(name, "version 3") {
 			assert.Equal(t, strings.Contains(name, ": valid "), isValid, name)
 		}
 	}
 	for name, expected := range map[string]bool{
 		"certificate: 5 signers in member set 0":           true,
 		"certificate: 4 signers in member set 0":           false,
-		"certificate: batch 43 with the last time of 9999": true,
-		"certificate: batch 43 with the year 10000":        false,
+		"certificate: batch 59 with the last time of 9999": true,
+		"certificate: batch 59 with the year 10000":        false,
 		"seal: final in the year 10000":                    false,
 		"genesis: start time 2027-01-01 01:00 +01":         true,
 		"version 2 handover: valid site removal":           true,

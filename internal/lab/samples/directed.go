@@ -23,6 +23,7 @@ func (b *corpusBuilder) addDirectedCases() {
 	b.addHandoverCases()
 	b.addGenesisCases()
 	b.addVersion2Cases()
+	b.addVersion3Cases()
 }
 
 // certifyEdited returns the header of batch after edit, signed by a quorum of its member set.
@@ -58,7 +59,7 @@ func (b *corpusBuilder) addCertificateCases() {
 		"coordinator is not a member": func(h *protocol.Header) { h.Coordinator = 99 },
 	}
 	for _, name := range listSortedKeys(edits) {
-		for _, batch := range []int{3, 8, 11, 43} {
+		for _, batch := range []int{3, 8, 11, 43, 59} {
 			b.addValue(fmt.Sprintf("certificate: batch %d with %s", batch, name), TrustHandovers, b.certifyEdited(batch, edits[name]))
 		}
 		b.addValue("certificate: before any handover with "+name, TrustGenesis, b.certifyEdited(3, edits[name]))
@@ -116,7 +117,7 @@ func (b *corpusBuilder) addAnswerCases() {
 	for batch := 1; batch <= 3; batch++ {
 		b.addValue(fmt.Sprintf("seal: final from batch %d", batch), TrustHandovers, &protocol.SealProof{IsFinal: true, Certificate: *b.Chain[batch-1]})
 	}
-	late := b.certifyEdited(43, func(h *protocol.Header) { h.TimeUnixMillis = year10000UnixMillis })
+	late := b.certifyEdited(59, func(h *protocol.Header) { h.TimeUnixMillis = year10000UnixMillis })
 	b.addValue("seal: final in the year 10000", TrustHandovers, &protocol.SealProof{IsFinal: true, Certificate: *late})
 	sealed := b.Chain[9]
 	b.addValue("seal: open without a digest", TrustHandovers, &protocol.SealProof{Certificate: *sealed})

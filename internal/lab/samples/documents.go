@@ -70,9 +70,9 @@ func (h *History) renderEncoded(encoded []byte) any {
 		return h.renderCertified(&seal.Certificate, func(rendered *document.Certificate) any {
 			if !seal.IsFinal {
 				return document.NewOpenSeal(rendered, seal.Claim)
-			} else if early := document.NewEarlySeal(rendered); early != nil && seal.IsEarly {
+			} else if early := document.NewEarlySeal(rendered, rendered.Batch-uint64(seal.EarlyDistance)); early != nil {
 				return early
-			} else if final := document.NewFinalSeal(rendered); final != nil && !seal.IsEarly {
+			} else if final := document.NewFinalSeal(rendered); final != nil && seal.EarlyDistance == 0 {
 				return final
 			}
 			return &document.Seal{Type: document.TypeSeal, Status: document.SealVoid, IsFinal: true, CertificateBatch: rendered.Batch, Encoded: encoded}

@@ -99,11 +99,19 @@ func TestReadFrozenRequests(t *testing.T) {
 }
 
 func TestVerifyFrozenDocumentsOfVersion2(t *testing.T) {
-	const directory = "../version-2/"
 	history := BuildUpgradedHistory()
-	documents := history.BuildVersion2Documents()
-	documents["handovers"] = document.NewHandovers(history.Trust, 0)
-	documents["change"] = document.NewChange(history.Networks[3].BuildSuccession(listUpgradeEdits(history.Networks[3].Verifier.MemberSet.Parameters)[0]).Change)
+	edit := listUpgradeEdits(history.Networks[3].Verifier.MemberSet.Parameters)[0]
+	verifyFrozenUpgrade(t, "../version-2/", history, history.BuildVersion2Documents(), history.Networks[3].BuildSuccession(edit))
+}
+
+func TestVerifyFrozenDocumentsOfVersion3(t *testing.T) {
+	history := BuildVersion3History()
+	edit := testnet.Edit{Parameters: &history.Networks[6].Verifier.MemberSet.Parameters}
+	verifyFrozenUpgrade(t, "../version-3/", history, history.BuildVersion3Documents(), history.Networks[5].BuildSuccession(edit))
+}
+
+func verifyFrozenUpgrade(t *testing.T, directory string, history *History, documents map[string]any, upgrade *testnet.Succession) {
+	documents["handovers"], documents["change"] = document.NewHandovers(history.Trust, 0), document.NewChange(upgrade.Change)
 	for name, value := range documents {
 		addSample(t, directory+name+".json", func() []byte { return document.EncodeIndented(value) })
 	}
@@ -112,7 +120,7 @@ func TestVerifyFrozenDocumentsOfVersion2(t *testing.T) {
 	require.NoError(t, err)
 	for name := range documents {
 		switch content := readSample(t, directory+name+".json"); name {
-		case "genesis-with-sites":
+		case "genesis-with-sites", "genesis-version-3":
 			_, _, err = config.LoadTrustStore(filepath.Join(frozenDirectory, directory, name+".json"))
 		case "change":
 			_, err = document.ParseChange(content)

@@ -76,11 +76,15 @@ func ComputeSealDigest(batch uint64) *protocol.Hash {
 }
 
 func addEvents(header *protocol.Header) {
+	if header.Format >= protocol.FormatV3 {
+		addVersion3Events(header)
+		return
+	}
 	if header.Batch > 2 {
 		header.SealDigest = ComputeSealDigest(header.Batch - 2)
 	}
 	if header.Format != protocol.FormatV1 && header.Batch%4 != 0 {
-		header.ParentSeal = ComputeSealDigest(header.Batch - 1)
+		header.EarlySeals[0] = ComputeSealDigest(header.Batch - 1)
 	}
 	switch header.Batch {
 	case RetriedBatch:

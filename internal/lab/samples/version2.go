@@ -14,9 +14,14 @@ import (
 // BuildUpgradedHistory continues BuildHistory(32) to batch 48. Member set 4 has format version 2
 // from batch 33 on, and member set 5 has other sites from batch 41 on.
 func BuildUpgradedHistory() *History {
+	return buildEditedHistory(listUpgradeEdits)
+}
+
+// buildEditedHistory continues BuildHistory(24) with one epoch for each of the edits that follow its parameters, and one more.
+func buildEditedHistory(listEdits func(protocol.Parameters) []testnet.Edit) *History {
 	history := BuildHistory(24)
 	network := history.Networks[3]
-	for _, edit := range listUpgradeEdits(network.Verifier.MemberSet.Parameters) {
+	for _, edit := range listEdits(network.Verifier.MemberSet.Parameters) {
 		var epoch []*protocol.LeaderCertificate
 		epoch, network = network.HandOver(edit, addEvents)
 		history.Chain, history.Networks = append(history.Chain, epoch...), append(history.Networks, network)
@@ -45,7 +50,7 @@ func (h *History) BuildVersion2Documents() map[string]any {
 		"handover-upgrade":        document.NewHandover(h.Trust, h.Trust.GetHandover(4)),
 		"handover-sites":          document.NewHandover(h.Trust, h.Trust.GetHandover(5)),
 		"certificate-parent-seal": certificate,
-		"seal-early":              document.NewEarlySeal(certificate),
+		"seal-early":              document.NewEarlySeal(certificate, certificate.Batch-1),
 		"seal-beside-early":       document.NewFinalSeal(certificate),
 	}
 }
@@ -64,7 +69,7 @@ func (b *corpusBuilder) addVersion2Cases() {
 	b.addValue("version 2 header: in a set of version 1", TrustHandovers, b.certifyEdited(27, func(h *protocol.Header) { h.Format = protocol.FormatV2 }))
 	b.addValue("version 2 set: header of version 1", TrustHandovers, b.certifyEdited(36, func(h *protocol.Header) { h.Format = protocol.FormatV1 }))
 	for name, batch := range iterateSorted(map[string]int{"valid early form": 35, "early form without parent_seal": 36, "early form of version 1": 27}) {
-		b.addValue("version 2 seal: "+name, TrustHandovers, &protocol.SealProof{IsFinal: true, IsEarly: true, Certificate: *b.Chain[batch-1]})
+		b.addValue("version 2 seal: "+name, TrustHandovers, &protocol.SealProof{IsFinal: true, EarlyDistance: 1, Certificate: *b.Chain[batch-1]})
 	}
 	b.addVersion2GenesisCases()
 	b.addVersion2HandoverCases()
@@ -103,12 +108,13 @@ func (b *corpusBuilder) addVersion2GenesisCases() {
 	addReplacement("document of version 1", version2, `"version":2`, `"version":1`)
 	addReplacement("parameters of version 1", version1, `"version":1`, `"version":2`)
 	addReplacement("parameters of version 3", version2, `{"version":2`, `{"version":3`)
+	addReplacement("limit of the lead", version2, `{"version":2`, `{"max_round_lead_ms":0,"version":2`)
 	addReplacement("explicit version 1", version1, `{"period_ms"`, `{"version":1,"period_ms"`)
 	addReplacement("lead in version 1", version1, `{"period_ms"`, `{"round_lead_ms":0,"period_ms"`)
 	addReplacement("empty site", version2, `"address_record"`, `"site":"","address_record"`)
 }
 
-// addVersion2HandoverCases replaces the last handover, which moves member 0, rotates 2, moves and rotates 3, and adds 9.
+// addVersion2HandoverCases replaces the handover to member set 5, which moves member 0, rotates 2, moves and rotates 3, and adds 9.
 func (b *corpusBuilder) addVersion2HandoverCases() {
 	old := b.Networks[4].Verifier.MemberSet
 	keepOnly := func(update *protocol.SetUpdate, index int, counterStep uint32) {

@@ -89,11 +89,15 @@ func Load(path string) (*Scenario, error) {
 	return scenario, nil
 }
 
+// unsetSealLag stands for the default of the format version, which an override can replace.
+const unsetSealLag = ^uint32(0)
+
 // Parse decodes a scenario file, and refuses unknown keys.
 func Parse(name string, content []byte) (*Scenario, error) {
 	content = document.DecodeText(content)
 	scenario := &Scenario{Name: name, Parameters: protocol.GetDefaultParameters()}
-	scenario.Parameters.Format, scenario.Parameters.RoundLeadMillis = protocol.FormatV2, unsetLeadMillis
+	scenario.Parameters.Format, scenario.Parameters.RoundLeadMillis = protocol.DefaultFormat, unsetLeadMillis
+	scenario.Parameters.SealLag = unsetSealLag
 	err := decodeStrictly(content, scenario)
 	if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
 		return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(content[:syntaxError.Offset], []byte("\n")), err)

@@ -94,10 +94,16 @@ func (b *planBuilder) resolveParameters() error {
 	case 0:
 	case 1:
 		parameters.Format, parameters.MaxRoundTripMillis, parameters.RoundLeadMillis = protocol.FormatV1, 0, 0
-	case 2:
-		parameters.Format = protocol.FormatV2
+	case 2, 3:
+		parameters.Format = protocol.Format(overrides.FormatVersion - 1)
 	default:
-		return fmt.Errorf("format version=%d, expected 1 or 2", overrides.FormatVersion)
+		return fmt.Errorf("format version=%d, expected 1, 2 or 3", overrides.FormatVersion)
+	}
+	if overrides.FormatVersion != 0 && parameters.Format < protocol.FormatV3 {
+		parameters.MaxRoundLeadMillis = 0
+	}
+	if parameters.SealLag == unsetSealLag {
+		parameters.SealLag = parameters.Format.GetDefaultSealLag()
 	}
 	if parameters.Format != protocol.FormatV1 && parameters.MaxRoundTripMillis == 0 {
 		for _, route := range b.plan.Routes {
@@ -114,7 +120,10 @@ func (b *planBuilder) resolveParameters() error {
 	case parameters.Format == protocol.FormatV1:
 		parameters.RoundLeadMillis = 0
 	default:
-		*parameters = parameters.UpgradeFormat(parameters.MaxRoundTripMillis)
+		parameters.RoundLeadMillis = protocol.ComputeDefaultLeadMillis(parameters.PeriodMillis, parameters.MaxRoundTripMillis)
+	}
+	if parameters.Format >= protocol.FormatV3 && parameters.MaxRoundLeadMillis == 0 {
+		*parameters = parameters.UpgradeToVersion3(parameters.SealLag)
 	}
 	return parameters.Validate()
 }

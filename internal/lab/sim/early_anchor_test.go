@@ -73,7 +73,7 @@ func TestAuditRefusesReplayedEarlyAnchor(t *testing.T) {
 	selected := []protocol.Anchor{forged, anchors[uninformed.id], earlyAnchors[replayed.id]}
 	slices.SortFunc(selected, func(a, b protocol.Anchor) int { return cmp.Compare(a.Member, b.Member) })
 	original, _ := template.Body.(*wire.Proposal)
-	proposal := &wire.Proposal{Statement: original.Statement, Header: original.Header, SealSignature: original.SealSignature, ParentSealSignature: original.ParentSealSignature}
+	proposal := &wire.Proposal{Statement: original.Statement, Header: original.Header, SealSignature: original.SealSignature, EarlySealProofs: original.EarlySealProofs}
 	header := &proposal.Header
 	claim, ticket := drawTicket(uninformed)
 	header.Leader, header.TicketProof, header.SeedMix = claim.Member, claim.Proof, s.verifier.ComputeSeedMix(child, ticket)

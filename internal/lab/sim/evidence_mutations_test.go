@@ -20,7 +20,7 @@ var evidenceMutations = []struct{ name, fileName, format, original, testName str
 	{"forwarded proposals", "carried.go", omittedCall, "list.addProposal(new(body.Coordinator), &body.Proposal)", "TestForwardedProposalIsAStatement"},
 	{"mislabelled seals", "carried.go", omittedCall, "list = append(list, Carried{seal: body.Claim, batch: body.Batch})", "TestMislabelledSealCountsForTheCertifiedHeader"},
 	{"seals cited in a proposal", "carried.go", forcedFalse, "header.SealDigest != nil", "TestSealCitedInAnAnchorOrProposalIsAStatement"},
-	{"parent seals in a proposal", "carried.go", forcedFalse, "header.ParentSeal != nil", "TestSealCitedInAnAnchorOrProposalIsAStatement"},
+	{"parent seals in a proposal", "carried.go", forcedFalse, "signature != nil", "TestSealCitedInAnAnchorOrProposalIsAStatement"},
 	{"wait for a certificate", "classifier.go", forcedFalse, "c.tickCount < pending.dueTick && !c.chain.isExpected(s, r.statement)", "TestSealIsAnnouncedUnlessAHeaderRecordsIt"},
 	{"late statements", "classifier.go", forcedFalse, "pending.isLate", "TestExpectedHalfThatArrivesVeryLateIsAnnounced"},
 	{"sums of late votes", "classifier.go", forcedFalse, "coveredCount >= minFoldCount", "TestLateVotesAreStoredSinglyOrAsAFewSums"},

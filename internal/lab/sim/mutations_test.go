@@ -93,8 +93,8 @@ var mutations = []mutation{
 	newDirectedMutation("availability_signature", "TestUnavailableSealIsNeverRecorded",
 		substitution{availabilityPath, "case !v.Scheme.VerifyAggregate(", "case false && !v.Scheme.VerifyAggregate("}),
 	newDirectedMutation("parent_seal_signature", "TestEarlySealIsAuthenticAndFinal",
-		substitution{"internal/consensus/payload/recording.go", "case header.ParentSeal != nil &&", "case false &&"}),
-	newDirectedMutation("parent_seal_repetition", "TestEarlySealIsAuthenticAndFinal", disableCondition(votesPath, "!actual.RepeatsParentSeal(view.Head.Header)")),
+		substitution{"internal/consensus/payload/recording.go", "verdict = max(verdict, s.verifyProof(sender, batch,", "_ = max(verdict, s.verifyProof(sender, batch,"}),
+	newDirectedMutation("parent_seal_repetition", "TestEarlySealIsAuthenticAndFinal", disableCondition(votesPath, "!actual.KeepsSeals(view.Child)")),
 	newDirectedMutation("parent_seal_lag", "TestEarlySealIsAuthenticAndFinal", disableCondition(votesPath, "view.Verifier.CheckHeaderLayout(actual) != nil")),
 	newMutation("seal_signature", "forged_seal", "none", disableCondition(payloadPath, "!review.HasValidSeal")),
 

@@ -169,7 +169,7 @@ func (o *oracle) checkHeader(proposed *proposedHeader, vote protocol.Statement) 
 	expected.SeedMix = o.verifier.ComputeSeedMix(expected, ticket)
 	expected.TimeUnixMillis, expected.Leader, expected.TicketProof = header.TimeUnixMillis, header.Leader, header.TicketProof
 	expected.AnchorsRoot, expected.StampsRoot, expected.Convicted, expected.SealDigest = header.AnchorsRoot, header.StampsRoot, header.Convicted, header.SealDigest
-	expected.ParentSeal = header.ParentSeal
+	expected.EarlySeals[0] = header.EarlySeals[0]
 	if expected.NextMemberSetHash == expected.MemberSetHash && header.NextMemberSetHash != expected.MemberSetHash && header.MemberSetHash == expected.MemberSetHash {
 		o.checkNextSet(header)
 		expected.NextMemberSetHash = header.NextMemberSetHash
@@ -223,17 +223,17 @@ func (o *oracle) checkSeal(header *protocol.Header) {
 
 // checkParentSeal checks that header keeps the outcome that parent made final, and may make the parent's own final.
 func (o *oracle) checkParentSeal(header, parent *protocol.Header) {
-	if final := parent.ParentSeal; final != nil && (header.SealDigest == nil || *header.SealDigest != *final) {
+	if final := parent.EarlySeals[0]; final != nil && (header.SealDigest == nil || *header.SealDigest != *final) {
 		o.reportViolation(PropertySeal, "batch=%d records digest=%v, expected %s, which is already final", header.Batch, header.SealDigest, final)
 	}
-	if header.ParentSeal == nil {
+	if header.EarlySeals[0] == nil {
 		return
 	}
 	o.simulation.counts["early seal"]++
 	if lag := o.verifier.MemberSet.Parameters.SealLag; lag != 2 || parent.Batch == 0 {
 		o.reportViolation(PropertySeal, "batch=%d has a parent_seal with sealLag=%d, expected a batch above 1 and a lag of 2", header.Batch, lag)
 	}
-	o.checkSealedDigest(parent, *header.ParentSeal)
+	o.checkSealedDigest(parent, *header.EarlySeals[0])
 }
 
 func (o *oracle) checkSealedDigest(sealed *protocol.Header, digest protocol.Hash) {

@@ -129,10 +129,10 @@ func (meter *paceMeter) recordDelivery(receiver *member, header *protocol.Header
 // listNewlySealed returns the batches whose seals header makes final.
 func (meter *paceMeter) listNewlySealed(header *protocol.Header) (batches []uint64) {
 	s := meter.simulation
-	if header.ParentSeal != nil {
+	if header.EarlySeals[0] != nil {
 		batches = append(batches, header.Batch-1)
 	}
-	if header.SealDigest != nil && s.oracle.chain[header.Batch-1].header.ParentSeal == nil {
+	if header.SealDigest != nil && s.oracle.chain[header.Batch-1].header.EarlySeals[0] == nil {
 		batches = append(batches, header.Batch-uint64(s.scenario.Parameters.SealLag))
 	}
 	return batches

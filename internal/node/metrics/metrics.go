@@ -114,7 +114,7 @@ func (metrics *Collector) FollowActions(now consensus.Instant, actions *consensu
 func (metrics *Collector) recordHeader(now consensus.Instant, header *protocol.Header) {
 	metrics.latestHeader.Store(header)
 	verifier := metrics.Trust.GetLatestVerifier()
-	sealLag := uint64(verifier.MemberSet.Parameters.SealLag)
+	sealLag := metrics.Trust.GetSealLag(header.Batch)
 	metrics.certifiedBatches.Inc()
 	// The first rounds of a network lie below every member's horizon, and are always skipped.
 	if header.Batch > 1 {
@@ -126,7 +126,7 @@ func (metrics *Collector) recordHeader(now consensus.Instant, header *protocol.H
 		metrics.certificateWait.Observe(wait.Seconds())
 		metrics.Feed.RecordWait(header.Batch, slotStart, wait)
 	}
-	isVoid := header.SealDigest == nil && header.Batch > sealLag
+	isVoid := header.SealDigest == nil && header.Batch > sealLag && !header.RaisesSealLag
 	if isVoid {
 		metrics.voidBatches.Inc()
 	}

@@ -69,7 +69,7 @@ func ParseChange(data []byte) (*protocol.ApprovedChange, error) {
 		Joining: actual.Joining, Leaving: actual.Leaving, Reinstated: actual.Reinstated, Parameters: actual.Parameters, Sites: actual.Sites,
 	}}
 	if format := change.GetFormat(); actual.Version != format.GetVersion() || format == protocol.FormatV1 && len(change.Sites) > 0 {
-		return nil, fmt.Errorf("%w: change: version=%d siteCount=%d, expected version %s, and sites only in version 2", ErrInvalidDocument, actual.Version, len(change.Sites), format)
+		return nil, fmt.Errorf("%w: change: version=%d siteCount=%d, expected version %s, and no sites in version 1", ErrInvalidDocument, actual.Version, len(change.Sites), format)
 	}
 	if expected := change.ComputeHash(); actual.Fingerprint != expected {
 		return nil, fmt.Errorf("change is altered: %w: fingerprint=%s, expected %s", ErrFieldMismatch, actual.Fingerprint, expected)

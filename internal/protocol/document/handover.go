@@ -71,7 +71,7 @@ func NewHandover(trust *protocol.TrustStore, handover *protocol.Handover) *Hando
 		certificate:        &handover.Certificate,
 		previousParameters: previous.Parameters,
 	}
-	// Only an approved change of version 2 can assign sites. Other handovers need no verifier, which is slow to build.
+	// Only an approved change of version 2 or later can assign sites. Other handovers need no verifier, which is slow to build.
 	previousSet := new(protocol.MemberSet)
 	if update.Parameters.Format != protocol.FormatV1 && update.ChangeCounter != previous.ChangeCounter {
 		previousSet = trust.GetVerifier(update.Number - 1).MemberSet
@@ -164,9 +164,11 @@ func (handover *Handover) ListParameterChanges() []ParameterChange {
 		{handover.LastBatch, "period_ms", previous.PeriodMillis, next.PeriodMillis},
 		{handover.LastBatch, "max_time_error_ms", previous.MaxTimeErrorMillis, next.MaxTimeErrorMillis},
 		{handover.LastBatch, "epoch_length", previous.EpochLength, next.EpochLength},
+		{handover.LastBatch, "seal_lag", previous.SealLag, next.SealLag},
 		{handover.LastBatch, "max_round_trip_ms", previous.MaxRoundTripMillis, next.MaxRoundTripMillis},
 		{handover.LastBatch, "round_lead_ms", previous.RoundLeadMillis, next.RoundLeadMillis},
 		{handover.LastBatch, "max_batch_mib", previous.MaxBatchMiB, next.MaxBatchMiB},
+		{handover.LastBatch, "max_round_lead_ms", previous.MaxRoundLeadMillis, next.MaxRoundLeadMillis},
 	}, func(change ParameterChange) bool { return change.OldValue == change.NewValue })
 }
 

@@ -14,7 +14,7 @@ const TypeSeal Type = "seal"
 // EventSeal is the name of the server-sent event whose data is a final [Seal].
 const EventSeal = "seal"
 
-// EventEarlySeal is like EventSeal for a result of [NewEarlySeal]. The same outcome follows as EventSeal one batch later.
+// EventEarlySeal is like EventSeal for a result of [ListEarlySeals]. The same outcome follows as EventSeal with a later certificate.
 const EventEarlySeal = "early_seal"
 
 // PreferOmitSeals is a value of the Prefer header (RFC 7240) that removes the seal events from a
@@ -85,17 +85,48 @@ func NewFinalSeal(certificate *Certificate) *Seal {
 	return seal
 }
 
-// NewEarlySeal returns the final seal of the batch before that of certificate, or nil if its header has no parent_seal.
-func NewEarlySeal(certificate *Certificate) *Seal {
-	digest := certificate.decoded.Header.ParentSeal
+// NewEarlySeal returns the final seal of batch, or nil if the header of certificate has no early seal for it.
+func NewEarlySeal(certificate *Certificate, batch uint64) *Seal {
+	digest := certificate.decoded.Header.FindEarlySeal(batch)
 	if digest == nil {
 		return nil
 	}
 	return &Seal{
-		Type: TypeSeal, Batch: certificate.Batch - 1, Status: SealSealed, IsFinal: true, Digest: new(*digest), CertificateBatch: certificate.Batch,
-		Encoded:     codec.Encode(&protocol.SealProof{IsFinal: true, IsEarly: true, Certificate: *certificate.decoded}),
+		Type: TypeSeal, Batch: batch, Status: SealSealed, IsFinal: true, Digest: new(*digest), CertificateBatch: certificate.Batch,
+		Encoded:     codec.Encode(new(protocol.BuildSealProof(certificate.decoded, batch))),
 		certificate: certificate,
 	}
+}
+
+// FindFinalSeal returns the outcome of batch in either final form, or nil if the header of certificate does not prove one.
+func FindFinalSeal(certificate *Certificate, batch uint64) *Seal {
+	recordedBatch, exists := certificate.verifier.FindRecordedBatch(&certificate.decoded.Header)
+	if exists && batch == recordedBatch {
+		return NewFinalSeal(certificate)
+	}
+	return NewEarlySeal(certificate, batch)
+}
+
+// NewDueSeal is [NewFinalSeal], but nil for a header that only repeats its parent's.
+// The results for consecutive certificates have each batch exactly once.
+func NewDueSeal(certificate *Certificate) *Seal {
+	if certificate.decoded.Header.RaisesSealLag {
+		return nil
+	}
+	return NewFinalSeal(certificate)
+}
+
+// ListEarlySeals returns the seals of [protocol.Header.ListOrderedEarlySeals].
+func ListEarlySeals(certificate *Certificate) (seals []*Seal) {
+	for _, batch := range certificate.decoded.Header.ListOrderedEarlySeals() {
+		seals = append(seals, NewEarlySeal(certificate, batch))
+	}
+	return seals
+}
+
+// NewNextDueSeal returns the early seal of the batch that the child of certificate records, or nil if certificate has none.
+func NewNextDueSeal(certificate *Certificate) *Seal {
+	return NewEarlySeal(certificate, certificate.Batch+1-uint64(certificate.verifier.MemberSet.Parameters.SealLag))
 }
 
 // ParseSeal decodes data and verifies its certificate and signature. That a
@@ -124,11 +155,11 @@ func deriveSeal(trust *protocol.TrustStore, encoded []byte) (*Seal, error) {
 	if err != nil {
 		return nil, err
 	}
-	if proof.IsEarly {
-		if seal := NewEarlySeal(certificate); seal != nil {
+	if distance := proof.EarlyDistance; distance > 0 {
+		if seal := NewEarlySeal(certificate, certificate.Batch-uint64(distance)); seal != nil {
 			return seal, nil
 		}
-		return nil, fmt.Errorf("%w: the header of batch=%d has no parent_seal", ErrNoProof, certificate.Batch)
+		return nil, fmt.Errorf("%w: the header of batch=%d has no early seal at distance=%d", ErrNoProof, certificate.Batch, distance)
 	}
 	if proof.IsFinal {
 		if seal := NewFinalSeal(certificate); seal != nil {

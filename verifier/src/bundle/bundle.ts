@@ -5,10 +5,10 @@ import type { Conclusion } from '../document/conclusion.js';
 import { type Certificate, checkHeader, decodeCertificate, verifyCertificate } from '../protocol/certificate.js';
 import { decodeEvidence, verifyEvidence } from '../protocol/evidence.js';
 import { readHandover, verifyHandover } from '../protocol/handover.js';
-import { buildGenesisHeader, type Header, repeatsParentSeal } from '../protocol/header.js';
+import { buildGenesisHeader, type Header, repeatsSeals } from '../protocol/header.js';
 import { isHandover } from '../protocol/history.js';
 import { decodeExactly, type Reader } from '../protocol/reader.js';
-import { getTrustedSet, type TrustedSet, type TrustStore } from '../protocol/trust-store.js';
+import { findTrustedSet, getTrustedSet, type TrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import { requireCondition, requireEqual, requireRange, runInContext } from '../refusal.js';
 import { verifyInstant } from './instant.js';
 import { RecordReader } from './records.js';
@@ -24,7 +24,16 @@ function requireChild(header: Header, parent: Header | undefined, firstBatch: bi
   requireEqual('parent_hash', bytesToHex(header.parentHash), bytesToHex(parent.hash));
   requireEqual('parent_round', header.parentRound, parent.round);
   requireCondition(header.time > parent.time, `time=${header.time}, expected more than ${parent.time}`);
-  requireCondition(repeatsParentSeal(header, parent), `seal_digest differs from the parent_seal of batch ${parent.batch}`);
+  requireCondition(repeatsSeals(header, parent), `the header does not repeat exactly the seals that batch ${parent.batch} made final`);
+}
+
+/** The mark of the first header after a checkpoint file cannot be checked, because the previous member set is unknown. */
+function requireSealLagMark(store: TrustStore, header: Header, set: TrustedSet): void {
+  const previous = findTrustedSet(store, set.number - 1);
+  const isFirst = set.namedBy?.batch === header.batch - 1n;
+  if (isFirst && !previous) return;
+  const isExpected = isFirst && previous !== undefined && set.parameters.sealLag > previous.parameters.sealLag;
+  requireCondition(header.raisesSealLag === isExpected, `raises_seal_lag=${header.raisesSealLag}, expected ${isExpected}`);
 }
 
 function requireDescendant(header: Header, ancestor: Header, path: MerklePath): void {
@@ -46,6 +55,7 @@ function readChain(records: RecordReader, store: TrustStore, firstBatch: bigint,
       if (path && previous) requireDescendant(header, previous, path);
       else requireChild(header, previous, firstBatch);
       const { set } = checkHeader(store, header);
+      requireSealLagMark(store, header, set);
       if (set.retiredBy && isHandover(header, set)) requireEqual(`batch of the handover of member set ${set.number}`, set.retiredBy.batch, header.batch);
       certificates.push(certificate);
       return header;

@@ -6,6 +6,7 @@ import { verifyInstant } from '../bundle/instant.js';
 import { MAX_RECEIPT_COUNT } from '../document/receipt.js';
 import { MAX_DOCUMENT_SIZE, type TrustStore, verifyGenesis } from '../index.js';
 import { areConsistent, computeEarliestChildTime } from '../protocol/history.js';
+import { computeSealDeadline } from '../protocol/parameters.js';
 import { RefusalError } from '../refusal.js';
 import { type Interval, LocalClock, startStopwatch } from './clock.js';
 import type { Certificate, Receipt, Round, Seal } from './documents.js';
@@ -282,8 +283,9 @@ export class Client {
 
   /** Returns undefined if a new time answer could show that certificate is current. */
   #checkCurrent(certificate: Certificate): boolean | undefined {
-    const { sealLag, periodMillis, roundLeadMillis } = this.#pool.getParameters();
-    return this.#pool.seen.batch < certificate.batch + sealLag && this.#clock.isBefore(certificate.slot_start_unix_ms + sealLag * periodMillis - roundLeadMillis, this.#computeTimeAgeLimit());
+    const parameters = this.#pool.getParameters();
+    const deadlineUnixMillis = certificate.slot_start_unix_ms + computeSealDeadline(parameters);
+    return this.#pool.seen.batch < certificate.batch + parameters.sealLag && this.#clock.isBefore(deadlineUnixMillis, this.#computeTimeAgeLimit());
   }
 
   async #fetchBatch(node: NodeSession, batch: number): Promise<Verified<'certificate'>> {

@@ -1,6 +1,6 @@
 import { bytesToHex, utf8ToBytes } from '@noble/hashes/utils.js';
 import { createParser } from 'eventsource-parser';
-import { type Header, repeatsParentSeal } from '../protocol/header.js';
+import { type Header, listOrderedDistances, repeatsSeals } from '../protocol/header.js';
 import { areConsistent } from '../protocol/history.js';
 import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Certificate, Seal } from './documents.js';
@@ -29,8 +29,13 @@ export interface BatchEvent {
   readonly certificate: Certificate;
   /** The final seal of the earlier batch that certificate records. It comes from that header, so a node cannot omit it. */
   readonly seal: Seal | undefined;
-  /** The final seal of the batch directly before certificate, if its header has one. Apply it after seal. The next event's seal repeats that outcome. */
+  /** The final seal of the batch after that of seal, if its header has one. Apply it after seal. The next event's seal repeats that outcome. */
   readonly earlySeal?: Seal;
+  /**
+   * The final seals of later batches than that of seal, each in the first event at which all earlier batches are final too.
+   * Apply them in order after seal, instead of earlySeal, which is later with a seal lag above 2.
+   */
+  readonly earlySeals: readonly Seal[];
   /** The number of leaderless rounds directly before the certificate's. */
   readonly leaderlessRoundCount: number;
 }
@@ -39,18 +44,22 @@ export const MIN_RETRY_DELAY_MILLIS = 50;
 const MAX_RETRY_DELAY_MILLIS = 1000;
 /** It admits an evidence event that names thousands of members. */
 const MAX_EVENT_SIZE = 64 * MAX_RESPONSE_SIZE;
-/** The document kind, the version and the form, which the certificate follows. */
-const [FINAL_SEAL_PREFIX, EARLY_SEAL_PREFIX] = ['040101', '040102'];
+/** The document kind and the version, which the form and the certificate follow. */
+const SEAL_PREFIX = '0401';
 
-function deriveSeals(store: TrustStore, { header, document }: Verified<'certificate'>): Pick<BatchEvent, 'seal' | 'earlySeal'> {
-  const buildSeal = (prefix: string, batch: number, digest: Uint8Array | null): Seal => {
+function deriveSeals(store: TrustStore, { header, document }: Verified<'certificate'>): Pick<BatchEvent, 'seal' | 'earlySeal' | 'earlySeals'> {
+  const buildSeal = (form: number, distance: number, digest: Uint8Array | null | undefined): Seal => {
     const outcome = digest ? { status: 'sealed' as const, digest: bytesToHex(digest) } : { status: 'void' as const, digest: null };
-    return { type: 'seal', batch, ...outcome, final: true, certificate_batch: document.batch, encoded: prefix + document.encoded };
+    const encoded = SEAL_PREFIX + bytesToHex(Uint8Array.of(form)) + document.encoded;
+    return { type: 'seal', batch: document.batch - distance, ...outcome, final: true, certificate_batch: document.batch, encoded };
   };
-  const dueBatch = document.batch - getTrustedSet(store, header.memberSetHash).parameters.sealLag;
+  const buildEarlySeal = (distance: number) => buildSeal(1 + distance, distance, header.earlySeals[distance - 1]);
+  const { sealLag } = getTrustedSet(store, header.memberSetHash).parameters;
   return {
-    seal: dueBatch < 1 ? undefined : buildSeal(FINAL_SEAL_PREFIX, dueBatch, header.sealDigest),
-    ...(header.parentSeal && { earlySeal: buildSeal(EARLY_SEAL_PREFIX, document.batch - 1, header.parentSeal) }),
+    // A header that raises the seal lag only repeats its parent's outcome.
+    seal: document.batch <= sealLag || header.raisesSealLag ? undefined : buildSeal(1, sealLag, header.sealDigest),
+    ...(header.earlySeals[sealLag - 2] && { earlySeal: buildEarlySeal(sealLag - 1) }),
+    earlySeals: listOrderedDistances(header).map(buildEarlySeal),
   };
 }
 
@@ -214,7 +223,7 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
     if (position.nextBatch === undefined) await checkFirstCertificate(pool, sender, certificate, deadline.signal);
     const { parent, nextBatch = certificate.batch } = position;
     requireAnswer('batch', certificate.batch, nextBatch);
-    if (parent && !(areConsistent(parent, header) && repeatsParentSeal(header, parent))) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
+    if (parent && !(areConsistent(parent, header) && repeatsSeals(header, parent))) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
     lagMillis = parent ? Math.max(0, lagMillis + session.waitedMillis - Number(header.time - parent.time)) : 0;
     [position.parent, position.nextBatch] = [header, nextBatch + 1];
     pool.recordSeenBatch(certificate.batch);

@@ -49,7 +49,7 @@ function verifyAddressRecords(entries: readonly Entry[], members: readonly Verif
 
 export function verifyGenesisDocument(fields: Fields): Conclusion & { store: TrustStore } {
   fields.requireValues({ type: 'genesis' });
-  requireRange('version', fields.readU32('version'), 1, 2);
+  requireRange('version', fields.readU32('version'), 1, 3);
   const networkId = fields.readHex('network_id', 32);
   const startTime = fields.readValue('start_time', (value) => parseTime(convertText(value)));
   const parameters = fields.readObject('parameters', readParameterFields);

@@ -5,6 +5,7 @@ import { buildMessage, encodeInteger64 } from './encoding.js';
 import { type Header, MAX_TIME, MIN_TIME, readHeader } from './header.js';
 import { computeQuorum } from './member-set.js';
 import type { VerifiedMember } from './member.js';
+import { countEarlySeals } from './parameters.js';
 import { type Bitmap, decodeExactly, type Reader } from './reader.js';
 import { verifyStatement } from './statement.js';
 import { getTrustedSet, type TrustedSet, type TrustStore } from './trust-store.js';
@@ -47,10 +48,13 @@ export function requireTerm(header: Header, { number, namedBy, retiredBy }: Pick
 export function checkHeader(store: TrustStore, header: Header): { set: TrustedSet; leader: VerifiedMember } {
   const set = getTrustedSet(store, header.memberSetHash);
   requireEqual('header version', header.version, set.parameters.version);
-  requireCondition(
-    !header.parentSeal || (header.batch > 1n && set.parameters.sealLag === 2),
-    `parent_seal with batch=${header.batch} seal_lag=${set.parameters.sealLag}, expected a batch above 1 and a seal lag of 2`,
-  );
+  if (header.version >= 3) requireEqual('header seal_lag', header.sealLag, set.parameters.sealLag);
+  for (const [index, digest] of header.earlySeals.entries()) {
+    requireCondition(
+      !digest || (header.batch > index + 1 && index < countEarlySeals(set.parameters)),
+      `early seal at distance=${index + 1} with batch=${header.batch} seal_lag=${set.parameters.sealLag}, expected none`,
+    );
+  }
   requireEqual('size of convicted', header.convicted.size, set.members.length);
   requireEqual('size of excluded', header.excluded.size, set.members.length);
   requireRange('time', header.time, MIN_TIME, MAX_TIME);

@@ -37,7 +37,7 @@ func writeCorpus(outputDirectory, pointsPath string, seed uint64, mutantCount in
 	if err := errors.Join(json.Unmarshal(content, &points), os.MkdirAll(outputDirectory, 0o755)); err != nil {
 		return err
 	}
-	history := samples.BuildUpgradedHistory()
+	history := samples.BuildVersion3History()
 	var lines []byte
 	for _, entry := range history.BuildCorpus(points, seed, mutantCount) {
 		lines = append(append(lines, document.Encode(entry)...), '\n')
