@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/csv"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
@@ -310,19 +308,19 @@ func TestExportOfPrunedBatchReportsPruning(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExportCallsStoredBatchInvalidRange(t *testing.T) {
+func TestExportServesStoredBatchBeforeRetainedOnes(t *testing.T) {
 	history, err := archive.Open(t.TempDir(), archive.Options{NetworkID: getHistory().Genesis.NetworkID, RetainedBatchCount: 1})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, history.Close()) }()
 	// This batch begins the second segment. The first stays readable until the next checkpoint.
 	latest := *getHistory().Chain[4]
 	latest.Header.Batch = 1<<16 + 1
-	for _, certificate := range append(slices.Clone(getHistory().Chain[:4]), &latest) {
+	for _, certificate := range append(slices.Clone(getHistory().Chain[:2+protocol.MaxSealLag]), &latest) {
 		require.NoError(t, history.PutCertificate(certificate))
 	}
 	require.NoError(t, history.CheckRange(2, 2))
 	_, err = audit.PrepareExport(t.Context(), audit.Source{History: history}, document.ExportRequest{ToBatch: 2})
-	knownissue.RequireReproduced(t, errors.Is(err, audit.ErrInvalidRange))
+	require.NoError(t, err)
 }
 
 func TestVerifyAcrossChunks(t *testing.T) {

@@ -92,10 +92,9 @@ func PrepareExport(ctx context.Context, source Source, request document.ExportRe
 		manifest.FirstBatch, manifest.LastBatch = certificate.Header.Batch, certificate.Header.Batch
 	}
 	checkpointBatch := cmp.Or(request.CheckpointBatch, latest)
-	if request.FromBatch == 0 && manifest.LastBatch > 0 && manifest.LastBatch < manifest.FirstBatch {
-		if err := history.CheckRange(manifest.LastBatch, manifest.LastBatch); errors.Is(err, archive.ErrPruned) {
-			return nil, err
-		}
+	// A batch before the retained ones is either pruned, which CheckRange reports, or stored until the next checkpoint.
+	if request.FromBatch == 0 && manifest.LastBatch > 0 {
+		manifest.FirstBatch = min(manifest.FirstBatch, manifest.LastBatch)
 	}
 	if !slices.IsSorted([]uint64{1, manifest.FirstBatch, manifest.LastBatch, checkpointBatch, latest}) {
 		return nil, fmt.Errorf("%w: from=%d to=%d checkpoint_batch=%d, expected them in ascending order from 1 to %d, the latest batch",

@@ -2,13 +2,11 @@ package cli
 
 import (
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
@@ -52,7 +50,7 @@ laketon check --config config.toml`))
 	})
 }
 
-func TestKnownIssueOfflineExportMisreportsPrunedBatch(t *testing.T) {
+func TestOfflineExportReportsPrunedBatch(t *testing.T) {
 	t.Parallel()
 	directory, network := t.TempDir(), testnet.New(4, 1, protocol.GetDefaultParameters())
 	stored, err := archive.Open(filepath.Join(directory, archive.DirectoryName), archive.Options{NetworkID: network.Verifier.NetworkID, RetainedBatchCount: 1})
@@ -65,9 +63,10 @@ func TestKnownIssueOfflineExportMisreportsPrunedBatch(t *testing.T) {
 	require.NoError(t, stored.SaveCheckpoint(nil))
 	require.ErrorIs(t, stored.CheckRange(1, 1), archive.ErrPruned)
 	require.NoError(t, stored.Close())
-	for flags, message := range map[string]string{"--to 1": "invalid range", "--from 1 --to 1 --checkpoint-batch 65537": "has a gap"} {
+	for _, flags := range []string{"--to 1", "--from 1 --to 1 --checkpoint-batch 65537"} {
 		output := runShell(t, directory, "laketon export --data-dir . --out a.bundle "+flags+" || echo status=$?")
 		require.Contains(t, output, "status=1")
-		knownissue.RequireReproduced(t, strings.Contains(output, message))
+		require.Contains(t, output, archive.ErrPruned.Error())
+		require.NotRegexp(t, "invalid range|has a gap", output)
 	}
 }

@@ -13,11 +13,13 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+
+	"laketon.example/laketon/internal/version"
 )
 
 // formatProtocolName returns the ALPN name of the peer protocol on one network.
 func formatProtocolName(networkID [32]byte) string {
-	return fmt.Sprintf("laketon-link/4/%x", networkID)
+	return fmt.Sprintf("laketon-link/%d/%x", version.PeerProtocol, networkID)
 }
 
 // identity is the local key with the TLS configuration that presents it, in either role.

@@ -5,9 +5,10 @@ import (
 	"cmp"
 	"runtime"
 	"runtime/debug"
-
-	"laketon.example/laketon/internal/protocol"
 )
+
+// PeerProtocol is part of the ALPN names of nodes and signers, which link only if it is equal. It is not the version of the signed formats.
+const PeerProtocol = 4
 
 // Build identifies a binary.
 type Build struct {
@@ -24,7 +25,7 @@ type Build struct {
 func ReadBuild() Build {
 	information, _ := debug.ReadBuildInfo() // present in every binary built from a module
 	build := Build{
-		Version: cmp.Or(information.Main.Version, "(devel)"), ProtocolVersion: protocol.Version,
+		Version: cmp.Or(information.Main.Version, "(devel)"), ProtocolVersion: PeerProtocol,
 		GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 	}
 	for _, setting := range information.Settings {

@@ -7,7 +7,7 @@ Found by a model checking recorded histories of nodes that prune.
 - **Fix.** A pruned range is refused first.
 - **Test.** `audit.ExportOfPrunedBatchReportsPruning` fails without the fix.
 - **Without `from`.** A model testing that fix got 404 `invalid range` for a pruned `to` or `checkpoint_batch`, because the default of `from` was later. That is now 410 too, in the same test.
-  `export --data-dir` still calls a pruned batch missing, because a read-only archive reports no pruning.
-- **Open.** Both are refusals with a wrong reason, found by a model that exported ranges around the start of retention. No fix was attempted, for lack of time.
-  - `export --data-dir` opens the archive without the retention, so it reports a gap or an invalid range: `cli.KnownIssueOfflineExportMisreportsPrunedBatch`.
-  - The default of `from` moves to the next segment before a checkpoint deletes the previous one. Until then, a `to` in that segment is neither pruned nor in order, and gets 404: `audit.KnownIssueExportCallsStoredBatchInvalidRange`.
+- **Two further wrong reasons,** found by a model that exported ranges around the start of retention:
+  - `export --data-dir` reported a gap or an invalid range, because a read-only archive ignored its last writer's retention: `cli.OfflineExportReportsPrunedBatch`.
+  - The default of `from` moves to the next segment before a checkpoint deletes the previous one, so a `to` in that segment got 404. The default is now at most `to`, which also
+    replaced the special case for a pruned `to`: `audit.ExportServesStoredBatchBeforeRetainedOnes`.

@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
 	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -26,7 +27,7 @@ const (
 	maxGenerationCount = 256
 )
 
-const protocolName = "laketon-signer/4"
+var protocolName = fmt.Sprint("laketon-signer/", version.PeerProtocol)
 
 // listProtocolNames returns the ALPN name. It makes a node of another network or of another version fail the handshake.
 func listProtocolNames(networkID protocol.Hash) []string {

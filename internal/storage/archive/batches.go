@@ -201,7 +201,9 @@ func (a *Archive) CheckRange(from, to uint64) error {
 }
 
 func (a *Archive) explainMissing(batch uint64) error {
-	if oldest := a.getRetentionStart(); batch > 0 && batch < oldest {
+	// Without the settings of its last writer, a read-only archive cannot tell a pruned batch from a lost one.
+	isRetentionKnown := !a.options.ReadOnly || a.settings != nil
+	if oldest := a.GetOldestBatch(); isRetentionKnown && batch > 0 && batch < oldest {
 		return fmt.Errorf("batch %d: %w, which start at %d", batch, ErrPruned, oldest)
 	}
 	return fmt.Errorf("batch %d: %w", batch, ErrNotFound)
