@@ -129,11 +129,12 @@ func (meter *paceMeter) recordDelivery(receiver *member, header *protocol.Header
 // listNewlySealed returns the batches whose seals header makes final.
 func (meter *paceMeter) listNewlySealed(header *protocol.Header) (batches []uint64) {
 	s := meter.simulation
-	if header.EarlySeals[0] != nil {
-		batches = append(batches, header.Batch-1)
+	for batch := range header.IterateNewEarlySeals() {
+		batches = append(batches, batch)
 	}
-	if header.SealDigest != nil && s.oracle.chain[header.Batch-1].header.EarlySeals[0] == nil {
-		batches = append(batches, header.Batch-uint64(s.scenario.Parameters.SealLag))
+	dueBatch := header.Batch - uint64(s.scenario.Parameters.SealLag)
+	if header.SealDigest != nil && s.oracle.chain[header.Batch-1].header.FindEarlySeal(dueBatch) == nil {
+		batches = append(batches, dueBatch)
 	}
 	return batches
 }

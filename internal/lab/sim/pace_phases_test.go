@@ -81,14 +81,16 @@ func (meter *paceMeter) listInstants(round uint64) []namedInstant {
 func (meter *paceMeter) recordPhases(committed committedHeader) {
 	s, report, header := meter.simulation, meter.report, committed.header
 	start := meter.getSlotStart(meter.getSlot(s.oracle.chain[header.Batch-1].header) + 1)
-	if committed.voteRound == header.ParentRound+1 {
+	// The oracle numbers the rounds of all member sets together.
+	voteRound := committed.voteRound - s.oracle.getRound(protocol.Statement{MemberSetHash: header.MemberSetHash})
+	if voteRound == header.ParentRound+1 {
 		for _, step := range meter.listInstants(header.Round) {
 			report.addLatency(step.name, step.instant-start)
 		}
 		return
 	}
 	order, text := s.verifier.ComputeCoordinatorOrder(header), fmt.Sprintf("seed=%d batch=%d", s.scenario.Seed, header.Batch)
-	for round := header.ParentRound + 1; round <= committed.voteRound; round++ {
+	for round := header.ParentRound + 1; round <= voteRound; round++ {
 		text += fmt.Sprintf(" | isLiar=%t", s.members[order.GetCoordinator(header.Batch, round)].isLiar)
 		for _, step := range meter.listInstants(round) {
 			text += fmt.Sprintf(" %s=%d", step.name, (step.instant - start).Milliseconds())

@@ -196,6 +196,9 @@ func (selected *paceCase) buildScenario(seed uint64, memberCount int) Scenario {
 			parameters.RoundLeadMillis = uint32(paceLead.Milliseconds())
 		}
 	}
+	if *paceVersion == 3 {
+		*parameters = parameters.UpgradeToVersion3(protocol.FormatV3.GetDefaultSealLag())
+	}
 	parameters.SealLag = cmp.Or(uint32(*paceSealLag), parameters.SealLag)
 	return scenario
 }
