@@ -94,7 +94,7 @@ func TestVerifiersRefuseBundleThatContradictsEarlySeal(t *testing.T) {
 		fixture.writeDocuments("early-seal", document.NewEarlySeal(fixture.renderCertificate(chain[1]), chain[0].Header.Batch))
 		fixture.writeBundle("all.bundle", 1, 4, nil, network.Trust.GetHandover(1))
 		for _, output := range fixture.requireRefusals(t, "--bundle all.bundle", "early-seal", expectedRefused) {
-			require.Equal(t, expectedRefused != "", strings.Contains(output, "parent_seal of batch 2"), output)
+			require.Equal(t, expectedRefused != "", strings.Contains(output, "batch 2 made final"), output)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 func TestEarlySealIsFinalAtOnceAndMustBeRepeated(t *testing.T) {
 	network, digest := testnet.New(4, 1, protocol.GetDefaultParameters().UpgradeFormat(80)), &protocol.Hash{1}
 	chain := network.BuildChain(3, func(header *protocol.Header) {
+		header.SealDigest = nil // Batch 3 contradicts its parent.
 		if header.Batch == 2 {
 			header.EarlySeals[0] = digest
 		}
