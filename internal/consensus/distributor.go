@@ -95,7 +95,8 @@ func (d *distributor) answerRetransmission(sender *local.Peer, headBatch, round 
 		return
 	}
 	hasComplaint := d.complaint != nil && d.complaint.Complaint == protocol.Complaint{MemberSetHash: m.Verifier.MemberSetHash, Round: round}
-	if isSuperseded := round < m.Round || headBatch < m.Head.Header.Batch || hasComplaint; !isSuperseded || !d.topology.AdmitAnswer(sender, delivery.AnswerCertificate, d.sentAt) {
+	isSuperseded := round < m.Round || round == m.Round && m.IsAwaitingParent() || headBatch < m.Head.Header.Batch || hasComplaint
+	if !isSuperseded || !d.topology.AdmitAnswer(sender, delivery.AnswerCertificate, d.sentAt) {
 		return
 	}
 	if next := m.FindBatch(headBatch + 1); next != nil {

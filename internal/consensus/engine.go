@@ -87,8 +87,10 @@ type Engine struct {
 	distributor distributor
 	resignation resignation
 	restoration restoration
-	// progress is the position to which the parts have been moved.
+	// progress is the position to which the parts have been moved. round and tipHash are those of their current attempt.
 	progress wire.Progress
+	round    uint64
+	tipHash  protocol.Hash
 	// reportedAt is the latest attempt that was reported as leaderless.
 	reportedAt wire.Progress
 	// lacksLatestKeys is set if the latest trusted member set lists keys for this member that the node lacks. Its peers then refuse its links.
@@ -117,6 +119,7 @@ func New(config Config, now Instant) *Engine {
 	e.distributor = distributor{member: m, sender: e.sender, topology: e.topology, coordinator: e.coordinator}
 	e.startSet()
 	e.pauses = pause.NewDetector(now.Monotonic, restart.PauseLimit)
+	e.startHead()
 	e.startAttempt(true, true)
 	e.recovery.StartRecovery()
 	return e
@@ -185,6 +188,7 @@ func (e *Engine) applyRules() {
 func (e *Engine) advanceRound() {
 	m, slot := e.member, &e.pacemaker.Slot
 	e.voter.ReleaseCommits()
+	e.pacemaker.SetHoldEnd(e.payload.GetHoldEnd())
 	e.pacemaker.AdvanceSlot()
 	if e.recovery.MaySign(protocol.TypePrepare) {
 		e.server.SendStatus(e.recovery.Probe, e.payload.Tickets.AnnounceTickets(slot))
@@ -196,7 +200,7 @@ func (e *Engine) advanceRound() {
 	e.coordinator.SendBundle()
 	coordinating := m.GetCoordinatorPeer()
 	if coordinating == m.Self {
-		if e.recovery.MaySign(protocol.TypeProposal) {
+		if e.recovery.MaySign(protocol.TypeProposal) && !e.isLeavingAfter(m.Tip) {
 			e.coordinator.ProposeHeader()
 		}
 		e.resignIfUnable()

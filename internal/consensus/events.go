@@ -119,7 +119,12 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 	case *wire.AnchorBundle:
 		e.coordinator.HandleBundle(sender, body)
 	case *wire.ProposalRequest:
-		isOwn := body.Round == m.Round && e.coordinator.AnswerRequest(sender, message.Progress.Batch+1, body.Round)
+		batch := message.Progress.Batch + 1
+		if m.IsPipelined && batch == m.Tip.Header.Batch {
+			// The sender's progress does not show an uncommitted tip.
+			batch++
+		}
+		isOwn := body.Round == m.Round && e.coordinator.AnswerRequest(sender, batch, body.Round)
 		if !isOwn && !e.voter.AnswerRequest(sender, body) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Round)
 		}

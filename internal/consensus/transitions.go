@@ -50,8 +50,10 @@ func (e *Engine) followChanges(source *local.Peer) {
 	if !m.HasChanges() {
 		return
 	}
+	// A child of a header that needs a repeat would waste its round. A member that has begun one finishes it.
+	m.SelectTip(m.HasUncommittedTip() || e.pacemaker.ExpectsCommit())
 	changes := m.TakeChanges()
-	isLate := m.Now.Monotonic > e.pacemaker.Slot.OpensAt+m.GetBaseDelayBound()
+	isLate := m.Now.Monotonic > e.pacemaker.GetUncommittedSlot().OpensAt+m.GetBaseDelayBound()
 	for index, certificate := range changes.Certificates {
 		m.Actions.Certificates = append(m.Actions.Certificates, RoundCertificate{SetNumber: certificate.Verifier.MemberSet.Number, SignedStatement: &certificate.SignedStatement})
 		e.recovery.CheckStatement(certificate.Verifier, &certificate.SignedStatement)
@@ -84,8 +86,11 @@ func (e *Engine) followChanges(source *local.Peer) {
 	}
 	wasSlow := len(changes.Batches) == 1 && !m.IsAwaitingSet && e.pacemaker.MeasureHead()
 	isNewSet := len(changes.SetEntries) > 0
-	if m.GetProgress() != e.progress {
-		e.startAttempt(isNewSet || m.Round != e.progress.Round, isNewSet || len(changes.Batches) > 0)
+	if isNewSet || len(changes.Batches) > 0 {
+		e.startHead()
+	}
+	if isNewTip := isNewSet || m.Tip.Hash != e.tipHash; isNewTip || m.Round != e.round {
+		e.startAttempt(isNewSet || m.Round != e.round, isNewTip)
 	}
 	if wasSlow {
 		e.voter.RequestComplaint()
@@ -114,9 +119,22 @@ func (e *Engine) refreshKeys() {
 	}
 }
 
-func (e *Engine) startAttempt(isNewRound, isNewBatch bool) {
+// startHead follows a new head or member set. The commit of the tip does not end the current attempt.
+func (e *Engine) startHead() {
 	m := e.member
 	e.progress = m.GetProgress()
+	e.voter.Clock.ConfirmClock(m.Now, m.Head.Header.TimeUnixMillis)
+	e.collector.DropSettled()
+	e.pacemaker.RecordHead()
+	if !m.IsAwaitingSet {
+		e.payload.Seals.StartBatch()
+	}
+}
+
+// startAttempt follows a new round, a new tip, or both.
+func (e *Engine) startAttempt(isNewRound, isNewBatch bool) {
+	m := e.member
+	e.progress, e.round, e.tipHash = m.GetProgress(), m.Round, m.Tip.Hash
 	e.voter.StartAttempt(isNewRound, isNewBatch)
 	e.collector.DropSettled()
 	if isNewRound {
@@ -125,8 +143,8 @@ func (e *Engine) startAttempt(isNewRound, isNewBatch bool) {
 	switch {
 	case m.IsAwaitingSet:
 	case isNewBatch:
-		e.pacemaker.StartBatch(e.payload.Tickets.StartBatch())
-		e.payload.Seals.StartBatch()
+		e.payload.Tickets.StartBatch()
+		e.pacemaker.StartBatch(e.payload.GetHoldEnd())
 		e.topology.SelectCollectors()
 		e.payload.OfferOmitted()
 	case m.GetAttempt() >= reannouncementAttempt:

@@ -319,7 +319,8 @@ func (f *Fence) TakeConfirmingFloor() (floor signer.Position, isDue bool) {
 	if isJoiner := f.self >= f.state.Verifier.MemberSet.NextMemberID; isJoiner {
 		openBatchCount = 1
 	}
-	oldest := f.state.FindBatch(f.state.Child.Batch - min(f.state.Child.Batch, openBatchCount))
+	nextBatch := f.state.Head.Header.Batch + 1
+	oldest := f.state.FindBatch(nextBatch - min(nextBatch, openBatchCount))
 	if oldest == nil || !f.IsAboveHorizon(oldest.GetPosition()) {
 		return floor, false
 	}

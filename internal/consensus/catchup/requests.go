@@ -144,8 +144,10 @@ func (r *Requester) sendRequest(recipients ...*local.Peer) {
 }
 
 // RequestMissing fetches the certificates between the head and the current round, if the member has jumped over them or lacks a header.
+// It also fetches what a deferred certificate needs.
 func (r *Requester) RequestMissing() {
-	if m, allowed := r.member, r.member.FindJustification(); !allowed.CanExtend && len(allowed.Repeatable) == 0 && m.HasReached(r.nextMissingAt) {
+	m, allowed := r.member, r.member.FindJustification()
+	if (!allowed.CanExtend && len(allowed.Repeatable) == 0 || m.IsBehindDeferred()) && m.HasReached(r.nextMissingAt) {
 		r.nextMissingAt = m.ScheduleAfter(m.ScalePeriod(missingInterval) + m.GetQueueingDelay())
 		r.sendRequest(sampleSources(m, sampleSize)...)
 	}
@@ -153,8 +155,8 @@ func (r *Requester) RequestMissing() {
 
 // RequestJustification asks the coordinator, once, for the certificates behind its proposal.
 func (r *Requester) RequestJustification() {
-	if m := r.member; r.justifiedAt != m.GetProgress() {
-		r.justifiedAt = m.GetProgress()
+	if m := r.member; r.justifiedAt != m.GetAttemptID() {
+		r.justifiedAt = m.GetAttemptID()
 		r.sendRequest(m.GetCoordinatorPeer())
 	}
 }

@@ -51,8 +51,13 @@ func (pool *anchorPool) addAnchor(sender *local.Peer, message *wire.Anchor, send
 	if previous := held.anchor; previous != nil && previous.Batch > m.Head.Header.Batch {
 		// The round decides first, because the parent of a chained anchor may be replaced in a later round.
 		order := cmp.Or(cmp.Compare(anchor.Round, previous.Round), cmp.Compare(anchor.Batch, previous.Batch))
+		if anchor.Round == m.Round && previous.Round == m.Round && anchor.Batch != previous.Batch && m.IsPipelined {
+			// One member may coordinate both a retry of a batch and its child. The current attempt decides which anchor it needs.
+			order = cmp.Or(cmp.Compare(countMatch(anchor.Batch, m.Child.Batch), countMatch(previous.Batch, m.Child.Batch)), order)
+		}
 		if order == 0 && previous.Signature == anchor.Signature {
 			held.isEarly = held.isEarly && isEarly
+			pool.addCurrent(held)
 			return
 		}
 		if order < 0 || order == 0 && (!held.isEarly || held.isVerified && isEarly) {
@@ -63,8 +68,22 @@ func (pool *anchorPool) addAnchor(sender *local.Peer, message *wire.Anchor, send
 	pool.addCurrent(held)
 }
 
+func countMatch(actual, expected uint64) int {
+	if actual == expected {
+		return 1
+	}
+	return 0
+}
+
+// isOutdated reports whether held is an early anchor that has expired, or whose ticket the tip convicts. Its sender
+// is not to blame for the latter, because it may have voted for another header than the one that became the tip.
+func (pool *anchorPool) isOutdated(held *submission) bool {
+	m, ticket := pool.member, held.anchor.Ticket
+	return held.isEarly && (m.IsEarlyAnchorExpired(held.receivedAt) || ticket != nil && m.IsConvicted(ticket.Member))
+}
+
 func (pool *anchorPool) addCurrent(held *submission) {
-	if pool.currentAt == pool.member.GetProgress() && pool.isCurrent(held) && !slices.Contains(pool.current, held) {
+	if pool.currentAt == pool.member.GetAttemptID() && pool.isCurrent(held) && !slices.Contains(pool.current, held) {
 		pool.current = append(pool.current, held)
 	}
 }
@@ -81,17 +100,14 @@ func (pool *anchorPool) isCurrent(held *submission) bool {
 // collectAnchors returns the submissions with a verified anchor of this round, or nil unless they are a quorum.
 func (pool *anchorPool) collectAnchors() []*submission {
 	m := pool.member
-	if pool.currentAt != m.GetProgress() || pool.hasPending && !pool.payload.Seals.IsDueBatchMissing() {
-		pool.current, pool.currentAt, pool.hasPending = nil, m.GetProgress(), false
+	if pool.currentAt != m.GetAttemptID() || pool.hasPending && !pool.payload.Seals.IsDueBatchMissing() {
+		pool.current, pool.currentAt, pool.hasPending = nil, m.GetAttemptID(), false
 		for _, peer := range m.Members {
 			pool.current = append(pool.current, pool.submissions.GetState(peer))
 		}
 	}
 	pool.readBundles()
-	oldestEarly := m.Now.Monotonic - m.GetEarlyAnchorLifetime()
-	isUnusable := func(held *submission) bool {
-		return !pool.isCurrent(held) || held.isEarly && held.receivedAt < oldestEarly
-	}
+	isUnusable := func(held *submission) bool { return !pool.isCurrent(held) || pool.isOutdated(held) }
 	pool.current = slices.DeleteFunc(pool.current, isUnusable)
 	pool.omitPending()
 	var unverified []*submission

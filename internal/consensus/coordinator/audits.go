@@ -32,19 +32,19 @@ type AuditServer struct {
 }
 
 func (s *AuditServer) setResponse(response *wire.AuditResponse) {
-	s.response, s.attempt, s.requesters, s.pending = response, s.member.GetProgress(), protocol.NewBitmap(len(s.member.Members)), nil
+	s.response, s.attempt, s.requesters, s.pending = response, s.member.GetAttemptID(), protocol.NewBitmap(len(s.member.Members)), nil
 }
 
 // handleNewLink admits another request of peer, whose previous link may have lost the response.
 func (s *AuditServer) handleNewLink(peer *local.Peer) {
-	if s.response != nil && s.attempt == s.member.GetProgress() && peer.IsMember() && !slices.Contains(s.pending, peer) {
+	if s.response != nil && s.attempt == s.member.GetAttemptID() && peer.IsMember() && !slices.Contains(s.pending, peer) {
 		s.requesters.Remove(peer.Index)
 	}
 }
 
 // HandleRequest queues the first request of each member on each link.
 func (s *AuditServer) HandleRequest(sender *local.Peer, request *wire.AuditRequest) {
-	if s.response == nil || s.response.HeaderHash != request.HeaderHash || s.attempt != s.member.GetProgress() || s.requesters.Contains(sender.Index) {
+	if s.response == nil || s.response.HeaderHash != request.HeaderHash || s.attempt != s.member.GetAttemptID() || s.requesters.Contains(sender.Index) {
 		return
 	}
 	s.requesters.Add(sender.Index)
@@ -57,7 +57,7 @@ func (s *AuditServer) HandleRequest(sender *local.Peer, request *wire.AuditReque
 // SendResponses sends the responses that are due as one message, because each message is encoded once.
 func (s *AuditServer) SendResponses() {
 	m, now, count := s.member, s.member.Now.Monotonic, 0
-	for s.attempt == m.GetProgress() && count < len(s.pending) && (m.GetAttempt() > 1 || m.HasReached(now+s.pacer.GetBacklog(now)-auditBurst)) {
+	for s.attempt == m.GetAttemptID() && count < len(s.pending) && (m.GetAttempt() > 1 || m.HasReached(now+s.pacer.GetBacklog(now)-auditBurst)) {
 		count++
 		if m.GetAttempt() == 1 {
 			s.pacer.ChargeCost(now, time.Duration(len(s.response.Anchors))*time.Second/auditAnchorRate)

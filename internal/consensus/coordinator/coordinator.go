@@ -25,8 +25,9 @@ type Coordinator struct {
 	topology  *delivery.Topology
 	pacemaker *pacemaker.Pacemaker
 	voter     *voter.Voter
-	// proposal is this member's latest, or nil.
-	proposal *ownProposal
+	// proposal is this member's latest, or nil. parentStatement is that of the one before it, if the tip was uncommitted then.
+	proposal        *ownProposal
+	parentStatement protocol.Statement
 	// clockNoticeAt is the latest attempt for which a clock notice was sent.
 	clockNoticeAt wire.Progress
 }
@@ -40,9 +41,12 @@ func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topol
 	}
 }
 
-// HasProposed reports whether this member's latest proposal is for the round of statement.
+// HasProposed reports whether this member's latest proposal, or that of its uncommitted parent, is for the round of statement.
 func (c *Coordinator) HasProposed(statement *protocol.Statement) bool {
-	return c.proposal != nil && c.proposal.message.Statement.Round == statement.Round && c.proposal.message.Statement.MemberSetHash == statement.MemberSetHash
+	isForRound := func(proposed protocol.Statement) bool {
+		return proposed.Round == statement.Round && proposed.MemberSetHash == statement.MemberSetHash
+	}
+	return c.proposal != nil && (isForRound(c.proposal.message.Statement) || isForRound(c.parentStatement))
 }
 
 // IsProposing reports whether this member has a proposal for the current round.
@@ -64,6 +68,9 @@ func (c *Coordinator) ProposeHeader() {
 		proposal = &ownProposal{message: wire.Proposal{Header: *allowed.Repeatable[0]}}
 	}
 	if proposal != nil {
+		if c.proposal != nil && m.HasUncommittedTip() {
+			c.parentStatement = c.proposal.message.Statement
+		}
 		request := m.BuildProposalRequest(&proposal.message.Header)
 		proposal.message.Statement, proposal.sentAt, proposal.voters, c.proposal = request.Statement, local.Never, m.Others, proposal
 		m.RequestSignature(request)
@@ -139,17 +146,17 @@ func (c *Coordinator) chooseTime(median, clock int64, rule safety.TimeRule) (tim
 		slotEnd := m.Verifier.ComputeSlotStart(median) + int64(m.GetParameters().PeriodMillis) - 1
 		freshTime = max(minFreshTime, min(freshTime, slotEnd))
 	}
-	return max(m.Verifier.ComputeNextSlotStart(m.Head.Header), median, min(freshTime, median+rule.AllowanceMillis))
+	return max(m.Verifier.ComputeNextSlotStart(m.Tip.Header), median, min(freshTime, median+rule.AllowanceMillis))
 }
 
 // estimateProposalDelay returns how long a proposal takes to a quorum while this member lacks CPU time, and otherwise at most 0.
-// The head's commit phase is the latest sample of such a trip. Its coordinator chose that, so the scheduling delay limits it.
+// The tip's last phase is the latest sample of such a trip. Its coordinator chose that, so the scheduling delay limits it.
 func (c *Coordinator) estimateProposalDelay() time.Duration {
 	m := c.member
 	if m.GetAttempt() > 1 {
 		return m.GetSchedulingDelay()
 	}
-	return min(m.GetSchedulingDelay(), 2*(c.pacemaker.Slot.HeadAt-m.ConvertToMonotonic(m.Head.Header.TimeUnixMillis)))
+	return min(m.GetSchedulingDelay(), 2*(c.pacemaker.Slot.TipAt-m.ConvertToMonotonic(m.Tip.Header.TimeUnixMillis)))
 }
 
 // sendClockNotice tells everyone, once in a round, if clocks and not delays keep the anchors apart.
@@ -160,8 +167,8 @@ func (c *Coordinator) sendClockNotice(submissions []*submission, rule safety.Tim
 	isAhead := func(held *submission) bool {
 		return !safety.IsAtMostAfter(getClockOffset(held), ownOffset, rule.MaxErrorMillis/2)
 	}
-	if c.clockNoticeAt != m.GetProgress() && slices.ContainsFunc(submissions, isAhead) && len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis, m.Verifier.QuorumSize)) < m.Verifier.QuorumSize {
-		c.clockNoticeAt = m.GetProgress()
+	if c.clockNoticeAt != m.GetAttemptID() && slices.ContainsFunc(submissions, isAhead) && len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis, m.Verifier.QuorumSize)) < m.Verifier.QuorumSize {
+		c.clockNoticeAt = m.GetAttemptID()
 		m.SendStream(&wire.ClockNotice{Round: m.Round}, m.Members...)
 	}
 }

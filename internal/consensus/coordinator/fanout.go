@@ -66,7 +66,7 @@ func (c *Coordinator) SendProposal(signed signer.Signed) {
 	})...))
 	// One burst on this member's uplink can take every copy, and retransmitted anchors would show that only a round trip later.
 	isSuperseded := func() bool {
-		return m.Now.Monotonic > proposal.sentAt+m.GetBaseDelayBound()/2 || m.BaseRound >= signed.Round
+		return m.Now.Monotonic > proposal.sentAt+m.GetBaseDelayBound()/2 || max(m.BaseRound, m.Tip.Header.Round) >= signed.Round
 	}
 	c.sender.RetransmitUntil(0, isSuperseded, compact, local.FilterPeers(collectors, c.sender.UsesDatagrams)...)
 }

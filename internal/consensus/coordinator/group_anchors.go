@@ -45,8 +45,8 @@ func (c *Coordinator) SendBundle() {
 	if !c.topology.BundlesAnchors() || !c.topology.IsCollector(m.Self) || m.GetCoordinatorPeer() == m.Self || c.payload.Seals.IsDueBatchMissing() {
 		return
 	}
-	if b.attempt != m.GetProgress() {
-		b.attempt, b.phase, b.unsent, b.hasArrival = m.GetProgress(), b.newPhase(), nil, true
+	if b.attempt != m.GetAttemptID() {
+		b.attempt, b.phase, b.unsent, b.hasArrival = m.GetAttemptID(), b.newPhase(), nil, true
 	}
 	if b.hasArrival {
 		for _, peer := range c.topology.ListGroup() {

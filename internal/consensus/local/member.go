@@ -123,6 +123,15 @@ func (m *Member) GetEarlyAnchorLifetime() time.Duration {
 	return time.Duration(m.GetParameters().MaxTimeErrorMillis) * time.Millisecond / 3
 }
 
+// IsEarlyAnchorExpired reports whether an anchor for the current attempt that was taken in the previous round, at takenAt, is too old.
+// One for a batch's first attempt supports a header that is dated at its slot's start, so its age counts from then.
+func (m *Member) IsEarlyAnchorExpired(takenAt time.Duration) bool {
+	if m.IsPipelined && m.GetAttempt() == 1 {
+		takenAt = max(takenAt, m.ConvertToMonotonic(m.Verifier.ComputeNextSlotStart(m.Tip.Header)))
+	}
+	return takenAt < m.Now.Monotonic-m.GetEarlyAnchorLifetime()
+}
+
 // lateCommitRoundCount is the number of later rounds in which commit votes still count.
 // The wait for a commit certificate has no backoff, so repeats follow each other until slow votes arrive.
 const lateCommitRoundCount = 64

@@ -6,7 +6,8 @@
 //  1. After a prepare certificate, wait for the commit certificate for as long as the batch has been open, but for
 //     1.75*U to 2.5*U from the commit vote's release, plus the queueing delay.
 //     Ask the relays for the last U/4, and then accept a repeat. The other rules apply only after this wait.
-//     A member that has skipped the prepared round does not wait.
+//     A member that has skipped the prepared round does not wait. While the prepared header is the tip, the next round runs
+//     during this wait. The member complains of that round when the wait ends, and has no other timeout once it is prepared.
 //  2. Complain of a round that has no proposal after 2*U or no prepare certificate after 3*U, or when its coordinator's link is lost.
 //     Complain of the next round if the coordinator stays, and its first attempt took over 4*U or was dated into a later slot.
 //  3. Skip a round after 5*U.
@@ -94,9 +95,13 @@ type timeouts struct {
 type Pacemaker struct {
 	sampler
 	Slot Slot
-	// enteredAt and commitWaitEndsAt are equal unless the member entered its round on a prepare certificate.
+	// parentSlot is that of an uncommitted tip, or zero.
+	parentSlot Slot
+	// enteredAt and commitWaitEndsAt are equal unless the member awaits the commit certificate of a header that is not the tip.
 	enteredAt, commitWaitEndsAt time.Duration
-	skips, abstentions          retrySchedule
+	// commitDueAt is when the commit certificate for the latest prepare certificate is overdue, without the timeout extension.
+	commitDueAt        time.Duration
+	skips, abstentions retrySchedule
 	// extension is the timeout extension that commitWaitEndsAt includes. It follows the member's until hasCommitWaitEnded.
 	extension          time.Duration
 	hasCommitWaitEnded bool
@@ -128,14 +133,26 @@ func (p *Pacemaker) StartRound() {
 		}
 	}
 	p.enteredAt, p.skips, p.abstentions, p.timeouts = m.Now.Monotonic, retrySchedule{}, retrySchedule{}, timeouts{}
+	p.extension, p.hasCommitWaitEnded = 0, false
 	releasedAt := p.enteredAt
 	if header := m.FindPreparedHeader(m.Round - 1); header != nil {
 		releasedAt = max(releasedAt, m.ConvertToMonotonic(header.TimeUnixMillis))
+	} else if m.IsPipelined {
+		// A round that extended a header may be skipped before the commit certificate of that header is due.
+		p.commitWaitEndsAt = max(p.enteredAt, p.commitDueAt)
+		return
 	}
 	// A premature repeat would split the next round's votes. After an abrupt slowdown, the batch's own duration is the only sample.
 	timeout := m.GetPhaseTimeout(1)
 	p.commitWaitEndsAt = releasedAt + min(max(p.enteredAt-p.Slot.OpensAt, timeout*7/4), timeout*5/2) + m.GetQueueingDelay()
-	p.extension, p.hasCommitWaitEnded = 0, false
+	p.commitDueAt = p.commitWaitEndsAt
+}
+
+// ExpectsCommit reports whether the previous round is likely to get a commit certificate, as far as this member knows.
+// It is false once this member has given up that round or the current one.
+func (p *Pacemaker) ExpectsCommit() bool {
+	round := p.member.Round - 1
+	return p.skip.round < round && p.complaint.Round != round
 }
 
 // IsCommitWaitOver applies rule 1.
@@ -143,7 +160,7 @@ func (p *Pacemaker) IsCommitWaitOver() bool {
 	if growth := p.member.GetTimeoutExtension() - p.extension; growth > 0 && !p.hasCommitWaitEnded {
 		p.commitWaitEndsAt, p.extension = p.commitWaitEndsAt+2*growth, p.extension+growth
 	}
-	if !p.isAwaitingCommit() || p.HasSkipped(p.member.Round-1) || p.isOnlyCollectorLost() {
+	if !p.isAwaitingCommit() || p.HasSkipped(p.member.FindJustification().MissingRound) || p.isOnlyCollectorLost() {
 		p.commitWaitEndsAt = min(p.commitWaitEndsAt, p.member.Now.Monotonic)
 	}
 	p.hasCommitWaitEnded = p.member.HasReached(p.commitWaitEndsAt)
@@ -152,31 +169,33 @@ func (p *Pacemaker) IsCommitWaitOver() bool {
 
 // isOnlyCollectorLost reports whether the held commit votes of a local network will find no recipient. A repeat then still fits in the lead.
 func (p *Pacemaker) isOnlyCollectorLost() bool {
-	m, header := p.member, p.member.FindPreparedHeader(p.member.Round-1)
-	return m.IsLocalNetwork && m.HasLinkedQuorum && header != nil && m.Now.GetUnixMillis() < header.TimeUnixMillis && !m.GetPeer(m.GetCoordinator(m.Round-1)).IsLinked()
+	m, round := p.member, p.member.FindJustification().MissingRound
+	header := m.FindPreparedHeader(round)
+	return m.IsLocalNetwork && m.HasLinkedQuorum && header != nil && m.Now.GetUnixMillis() < header.TimeUnixMillis &&
+		!m.GetPeer(m.GetCoordinator(round)).IsLinked()
 }
 
 func (p *Pacemaker) isAwaitingCommit() bool {
-	missingRound := p.member.FindJustification().MissingRound
-	return missingRound != 0 && missingRound == p.member.Round-1
+	m, missingRound := p.member, p.member.FindJustification().MissingRound
+	return missingRound != 0 && (missingRound == m.Round-1 || m.IsPipelined && m.FindPreparedHeader(missingRound) != nil)
 }
 
-// GetActiveRound returns the previous round during the wait of rule 1, when the next coordinator is only on standby, and otherwise the current one.
+// GetActiveRound returns the prepared round during the wait of rule 1, when the next coordinator is only on standby, and otherwise the current one.
 func (p *Pacemaker) GetActiveRound() uint64 {
 	if m := p.member; !m.IsAwaitingSet && m.Now.Monotonic < p.commitWaitEndsAt && p.isAwaitingCommit() {
-		return m.Round - 1
+		return m.FindJustification().MissingRound
 	}
 	return p.member.Round
 }
 
 // GetRoundStart returns the start of the current round, which may lie ahead. The coordinator can
-// learn the head up to one trip later than this member, which matters if the slot had begun by then.
+// learn the tip up to one trip later than this member, which matters if the slot had begun by then.
 func (p *Pacemaker) GetRoundStart() time.Duration {
 	trip := min(p.member.GetCoordinatorPeer().RoundTrip, p.member.GetBaseDelayBound()) / 2
 	// No member prepares a header before its clock is within the time bound of it, however long the lead is.
 	parameters := p.member.GetParameters()
 	preparableAt := p.Slot.DueAt + parameters.GetRoundLead() - time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond
-	return max(p.Slot.OpensAt, p.Slot.HeadAt+trip, p.commitWaitEndsAt, preparableAt-local.ComputeDeclaredPhaseTimeout(parameters))
+	return max(p.Slot.OpensAt, p.Slot.TipAt+trip, p.commitWaitEndsAt, preparableAt-local.ComputeDeclaredPhaseTimeout(parameters))
 }
 
 // getDeadline returns the end of the first phaseCount phases of the current round.
@@ -199,16 +218,19 @@ func (p *Pacemaker) GetSkipCount() int { return p.skips.count }
 func (p *Pacemaker) GetFirstSkipTime() time.Duration { return p.skips.firstAt }
 
 // MeasureHead samples the commit phase of a head that follows the previous one, and reports whether the second part of rule 2
-// applies. It precedes StartBatch. The backoff alone does not excuse a batch that outlasts its slot, but measured slowness does.
+// applies. It precedes RecordHead. The backoff alone does not excuse a batch that outlasts its slot, but measured slowness does.
 func (p *Pacemaker) MeasureHead() (isSlow bool) {
 	m, head := p.member, p.member.Head.Certificate
-	if p.noteCertificate(protocol.TypeCommit, head.VoteRound); p.Slot.IsOpen && m.Now.Monotonic > p.Slot.DueAt+m.GetParameters().GetRoundLead()+m.ScalePeriod(1) {
+	p.noteCertificate(protocol.TypeCommit, head.VoteRound)
+	slot := p.GetUncommittedSlot()
+	if slot.IsOpen && m.Now.Monotonic > slot.DueAt+p.GetLead()+m.ScalePeriod(1) {
 		m.Latencies.CongestionEndBatch = head.Header.Batch + failureWindowBatchCount
 	}
-	measured, opensAt := m.GetMeasuredPhaseTimeout(1)+m.GetTimeoutExtension(), p.Slot.OpensAt
-	deadline := max(opensAt+commitPhaseCount*measured, opensAt+m.GetParameters().GetRoundLead()+measured*3/2, min(opensAt+commitPhaseCount*m.GetPhaseTimeout(1), p.GetSlotEnd()))
-	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > p.Slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()
-	return p.Slot.IsOpen && (isPostdated || m.Now.Monotonic > deadline) &&
+	measured, opensAt := m.GetMeasuredPhaseTimeout(1)+m.GetTimeoutExtension(), slot.OpensAt
+	deadline := max(opensAt+commitPhaseCount*measured, opensAt+p.GetLead()+measured*3/2,
+		min(opensAt+commitPhaseCount*m.GetPhaseTimeout(1), p.computeSlotEnd(slot)))
+	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()
+	return slot.IsOpen && (isPostdated || m.Now.Monotonic > deadline) &&
 		head.VoteRound == head.Header.ParentRound+1 && m.Round == head.VoteRound+1 && m.GetCoordinator(m.Round) == head.Header.Coordinator
 }
 
@@ -236,9 +258,13 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		return decision
 	}
 	isLate := p.isAwaitingCommit() && m.HasReached(p.commitWaitEndsAt-m.GetPhaseTimeout(1)/4)
-	if isWaitOver {
+	tipDueAt := p.commitDueAt + 2*m.GetTimeoutExtension()
+	isTipOverdue := m.HasUncommittedTip() && m.HasReached(tipDueAt)
+	isLate = isLate || m.HasUncommittedTip() && m.HasReached(tipDueAt-m.GetPhaseTimeout(1)/4)
+	if isWaitOver && (isTipOverdue || !m.IsAwaitingParent() || p.skips.count > 0) {
 		start := p.GetRoundStart()
-		isOverdue := !observed.HasProposal && m.HasReached(p.getDeadline(observed, proposalPhaseCount)) || m.HasReached(p.getDeadline(observed, preparePhaseCount))
+		isOverdue := isTipOverdue || !observed.HasProposal && m.HasReached(p.getDeadline(observed, proposalPhaseCount)) ||
+			m.HasReached(p.getDeadline(observed, preparePhaseCount))
 		coordinator := m.GetCoordinatorPeer()
 		// A link that was lost just before start prompts a skip vote, but the members that lose theirs just after start need the complaint.
 		isLinkLost := m.HasLinkedQuorum && !coordinator.IsLinked() && coordinator.LinkChangedAt > start-m.GetBaseDelayBound()

@@ -306,7 +306,7 @@ func TestSlotOpensAfterTicketHold(t *testing.T) {
 	f.StartBatch(f.member.Now.Monotonic + hold)
 	require.False(t, f.Slot.IsOpen)
 	require.Equal(t, hold+2*phase, f.runFor(time.Second).complaint)
-	require.Equal(t, hold, f.Slot.OpensAt-f.Slot.HeadAt)
+	require.Equal(t, hold, f.Slot.OpensAt-f.Slot.TipAt)
 }
 
 func TestSkipQuorumThatNeedsNewLinksGivesNoSample(t *testing.T) {

@@ -144,8 +144,9 @@ func (p *Payload) auditStampRoots(response *wire.AuditResponse, review *Review) 
 	}
 	if own := review.Anchor.StampRoot; own != nil {
 		if leafIndex := slices.Index(response.StampRoots, *own); leafIndex >= 0 {
-			p.Stamps.next.auditedPath = new(tree.BuildPath(leafIndex))
-			p.Stamps.KeepPath(p.Stamps.next.auditedPath, header, response.HeaderHash)
+			stamps := p.Stamps.getNext()
+			stamps.auditedPath = new(tree.BuildPath(leafIndex))
+			p.Stamps.KeepPath(stamps.auditedPath, header, response.HeaderHash)
 		}
 	}
 	return true

@@ -47,9 +47,9 @@ func (o *offer) isOverdue(m *local.Member) bool {
 	return o.coordinator == m.GetCoordinatorPeer() && m.Now.Monotonic > o.firstSentAt+max(minOfferAge, m.ScalePeriod(offerPeriodCount))
 }
 
-// findIncumbent returns the coordinator of the current round if it proposed the head and is linked, or nil.
+// findIncumbent returns the coordinator of the current round if it proposed the tip and is linked, or nil.
 func findIncumbent(m *local.Member) *local.Peer {
-	if peer := m.GetCoordinatorPeer(); peer.ID == m.Head.Header.Coordinator && peer != m.Self && peer.IsLinked() {
+	if peer := m.GetCoordinatorPeer(); peer.ID == m.Tip.Header.Coordinator && peer != m.Self && peer.IsLinked() {
 		return peer
 	}
 	return nil
@@ -117,8 +117,8 @@ func (c *Convictions) IsProvedFaulty(id protocol.MemberID) bool {
 	if !m.IsConvicted(id) && (!c.HasProof(id) || c.findCurrentVerifier(c.proofs[id].evidence) == nil) {
 		return false
 	}
-	if c.countedAt != m.GetProgress() {
-		c.faultyCount, c.countedAt = m.Child.Convicted.CountMembers()+len(c.listConvictable(0)), m.GetProgress()
+	if c.countedAt != m.GetAttemptID() {
+		c.faultyCount, c.countedAt = m.Child.Convicted.CountMembers()+len(c.listConvictable(0)), m.GetAttemptID()
 	}
 	return c.faultyCount <= protocol.ComputeFaultLimit(len(m.Members))
 }
@@ -126,7 +126,7 @@ func (c *Convictions) IsProvedFaulty(id protocol.MemberID) bool {
 // findCurrentVerifier returns nil if members that lack proof now refuse it, and with it a header that convicts on it.
 func (c *Convictions) findCurrentVerifier(proof *protocol.Evidence) *protocol.Verifier {
 	verifier, err := c.member.Trust.FindVerifier(proof.First.MemberSetHash)
-	if err != nil || protocol.IsTermExpired(c.member.Trust.GetTerm(verifier), c.member.Head.Header) {
+	if err != nil || protocol.IsTermExpired(c.member.Trust.GetTerm(verifier), c.member.Tip.Header) {
 		return nil
 	}
 	return verifier
@@ -159,10 +159,10 @@ func (c *Convictions) ChooseConvictions() (convicted protocol.Bitmap, proofs []p
 	return convicted, proofs
 }
 
-// offerProofs follows a head that left a conviction out. It offers as many further proofs as one header can use.
+// offerProofs follows a tip that left a conviction out. It offers as many further proofs as one header can use.
 func (c *Convictions) offerProofs(coordinator *local.Peer) {
-	m, parent := c.member, c.member.FindBatch(c.member.Head.Header.Batch-1)
-	if parent == nil || m.Head.Header.Convicted.CountMembers()-parent.Header.Convicted.CountMembers() >= wire.MaxNewConvictionCount {
+	m, parent := c.member, c.member.FindBatch(c.member.Tip.Header.Batch-1)
+	if parent == nil || m.Tip.Header.Convicted.CountMembers()-parent.Header.Convicted.CountMembers() >= wire.MaxNewConvictionCount {
 		return
 	}
 	unoffered := slices.DeleteFunc(c.listConvictable(offerDelay), func(peer *local.Peer) bool { return c.proofs[peer.ID].offer.isDelivered(m) })

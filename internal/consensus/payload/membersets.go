@@ -62,7 +62,7 @@ func (s *Successors) mayName(candidate *Candidate, timeUnixMillis int64) bool {
 // Members that acknowledged a set may be gone, and the others may refuse it, so no set is named once a batch has taken maxExtraAttemptCount more attempts than the head.
 func (s *Successors) ChooseNextSet(timeUnixMillis int64) protocol.Hash {
 	const maxUnofferedAttempt, maxExtraAttemptCount = 16, 4
-	headAttempt, attempt := s.member.Head.Header.Round-s.member.Head.Header.ParentRound, s.member.GetAttempt()
+	headAttempt, attempt := s.member.Tip.Header.Round-s.member.Tip.Header.ParentRound, s.member.GetAttempt()
 	areRetriesUsual := headAttempt > 1 && attempt > 1 && attempt%2 == headAttempt%2 && attempt <= maxUnofferedAttempt
 	if chosen := s.findCandidate(func(candidate Candidate) bool {
 		return (candidate.IsDisseminated || areRetriesUsual) && attempt <= headAttempt+maxExtraAttemptCount && s.mayName(&candidate, timeUnixMillis)
@@ -91,7 +91,7 @@ func (s *Successors) isOfferOverdue() bool {
 
 // offerCandidate follows a head that named no set. coordinator is its proposer if that stays, or nil.
 func (s *Successors) offerCandidate(coordinator *local.Peer) {
-	m, headTime := s.member, s.member.Head.Header.TimeUnixMillis
+	m, headTime := s.member, s.member.Tip.Header.TimeUnixMillis
 	if !s.mayName(s.FindByHash(s.offeredHash), headTime) {
 		s.offer = offer{}
 	} else if s.offer.isDelivered(m) {

@@ -77,9 +77,12 @@ type Payload struct {
 func New(member *local.Member, sender *delivery.Sender, source StampSource) *Payload {
 	p := &Payload{
 		member: member, sender: sender,
-		Tickets:     Tickets{member: member, sender: sender, elections: make(map[uint64]*election)},
-		Seals:       Seals{member: member, sender: sender, verified: make(map[uint64][]protocol.SealClaim), heldSince: make(map[uint64]time.Duration), available: make(map[sealKey]*protocol.Availability)},
-		Stamps:      Stamps{member: member, sender: sender, source: source},
+		Tickets: Tickets{member: member, sender: sender, elections: make(map[uint64]*election)},
+		Seals: Seals{
+			member: member, sender: sender, verified: make(map[uint64][]protocol.SealClaim), available: make(map[sealKey]*protocol.Availability),
+			heldSince: make(map[uint64]time.Duration), holdEnds: make(map[uint64]time.Duration),
+		},
+		Stamps:      Stamps{member: member, sender: sender, source: source, cuts: make(map[uint64]*batchStamps)},
 		Convictions: Convictions{member: member, proofs: make(map[protocol.MemberID]*heldProof)},
 		Successors:  Successors{member: member},
 	}
@@ -87,12 +90,18 @@ func New(member *local.Member, sender *delivery.Sender, source StampSource) *Pay
 	return p
 }
 
-// OfferOmitted follows a new head. If its coordinator stays, it is offered what the head had room for.
+// OfferOmitted follows a new tip. If its coordinator stays, it is offered what the tip had room for.
 func (p *Payload) OfferOmitted() {
 	coordinator := findIncumbent(p.member)
 	if p.Successors.offerCandidate(coordinator); coordinator != nil {
 		p.Convictions.offerProofs(coordinator)
 	}
+}
+
+// GetHoldEnd returns when the next batch may first be anchored.
+func (p *Payload) GetHoldEnd() time.Duration {
+	batch := p.member.Child.Batch
+	return max(p.Tickets.findElection(batch).holdEndsAt, p.Seals.getHoldEnd(batch))
 }
 
 // GetInputs returns the lowest ticket and seal that this member knows for the next header.
@@ -118,10 +127,10 @@ func (p *Payload) buildCitation(inputs Inputs) *wire.Citation {
 // HandleCitation takes one citation from each member in a round, if this member coordinates that round or one of the next.
 func (p *Payload) HandleCitation(sender *local.Peer, citation *wire.Citation) {
 	m, citedAt := p.member, p.citedAt.GetState(sender)
-	if m.IsAwaitingSet || citation.Batch != m.Child.Batch || *citedAt == m.GetProgress() || !slices.Contains(p.listCoordinators(m.Round), m.Self) {
+	if m.IsAwaitingSet || citation.Batch != m.Child.Batch || *citedAt == m.GetAttemptID() || !slices.Contains(p.listCoordinators(m.Round), m.Self) {
 		return
 	}
-	*citedAt = m.GetProgress()
+	*citedAt = m.GetAttemptID()
 	if ticket, verdict := p.verifyInputs(sender, citation.Ticket, citation.Seal, citation.Availability); verdict != VerdictInvalid {
 		p.Tickets.findElection(citation.Batch).addTicket(ticket)
 	} else {
@@ -147,27 +156,31 @@ func (p *Payload) BuildAnchor(round uint64) *protocol.Anchor {
 	return p.buildAnchor(p.member.Child.Batch, round, p.GetInputs(), p.Stamps.GetRoot(round))
 }
 
-// BuildChainedAnchor returns this member's unsigned anchor for the batch after the next, in the current round.
-// It is nil until that batch's ticket hold has ended and the member has drawn its ticket. An anchor that cites the due seal
+// BuildChainedAnchor returns this member's unsigned anchor in round for the child of parent, which is a header of the next batch.
+// It is nil if parent convicts the holder of the lowest ticket, because the election then begins anew. It is also nil until
+// the child's ticket hold has ended and the member has drawn its ticket. An anchor that cites the due seal
 // cannot void it, and so does not wait for the seal hold.
-func (p *Payload) BuildChainedAnchor() *protocol.Anchor {
-	m, batch := p.member, p.member.Child.Batch+1
+func (p *Payload) BuildChainedAnchor(parent *protocol.Header, round uint64) *protocol.Anchor {
+	m, batch := p.member, parent.Batch+1
 	following := p.Tickets.findElection(batch)
 	if following == nil || !m.HasReached(following.holdEndsAt) || !following.isDrawn || following.lowest == nil {
+		return nil
+	}
+	if index, _ := m.Verifier.MemberSet.FindIndex(following.lowest.GetClaim().Member); parent.Convicted.Contains(index) {
 		return nil
 	}
 	inputs, dueBatch := Inputs{Ticket: following.lowest}, p.Seals.getDueBatch()+1
 	if held := p.Seals.verified[dueBatch]; len(held) > 0 && !m.IsOpenBatchMissing(dueBatch) {
 		inputs.Seal = new(held[0])
-	} else if !m.HasReached(following.sealHoldEndsAt) {
+	} else if !m.HasReached(p.Seals.getHoldEnd(batch)) {
 		return nil
 	}
-	return p.buildAnchor(batch, m.Round, inputs, p.Stamps.cutChainedTree())
+	return p.buildAnchor(batch, round, inputs, p.Stamps.cutChainedTree(round))
 }
 
 func (p *Payload) buildAnchor(batch, round uint64, inputs Inputs, stampRoot *protocol.Hash) *protocol.Anchor {
 	m := p.member
-	if round == m.Round {
+	if round == m.Round || batch > m.Child.Batch {
 		p.required[batch%2] = inputs
 	}
 	return &protocol.Anchor{
@@ -195,7 +208,7 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 	header, hasOwnCopy := review.Proposal.GetHeader(), review.OwnCopy != nil
 	verdict := max(p.Successors.checkHeader(header), p.Convictions.checkHeader(header, hasOwnCopy))
 	if p.Seals.isDueSealFinal() {
-		required.Seal = nil // The anchor may be older than the head.
+		required.Seal = nil // The anchor may be older than the tip.
 	}
 	if p.Seals.NeedsProof(header) && !review.HasValidSeal {
 		verdict = max(verdict, p.checkOwnCopySeal(review))
@@ -203,9 +216,10 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 	isOwnPath := func(path *protocol.Path) bool {
 		return review.Anchor.StampRoot != nil && path.LinksStampRoot(*review.Anchor.StampRoot, header)
 	}
-	lacksPath := p.Stamps.next.isCarrying && !slices.ContainsFunc(p.Stamps.next.paths, isOwnPath)
+	stamps := p.Stamps.getNext()
+	lacksPath := stamps.isCarrying && !slices.ContainsFunc(stamps.paths, isOwnPath)
 	m, slotStart := p.member, p.member.Verifier.ComputeSlotStart(header.TimeUnixMillis)
-	isLate := m.GetAttempt() > 1 || slotStart > m.Verifier.ComputeNextSlotStart(m.Head.Header)
+	isLate := m.GetAttempt() > 1 || slotStart > m.Verifier.ComputeNextSlotStart(m.Tip.Header)
 	if openingTime := p.computeOpeningTime(header.TimeUnixMillis); isLate && review.Anchor.TimeUnixMillis < openingTime {
 		// The anchor does not show what this member held at the opening. A seal that arrived after the opening is late for this header.
 		held := p.GetInputs()
@@ -233,7 +247,7 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 // They would refuse it, so its coordinator waits for the opening of that slot.
 func (p *Payload) IsSealAwaited(timeUnixMillis int64) bool {
 	m := p.member
-	return m.Verifier.ComputeSlotStart(timeUnixMillis) > m.Verifier.ComputeNextSlotStart(m.Head.Header) &&
+	return m.Verifier.ComputeSlotStart(timeUnixMillis) > m.Verifier.ComputeNextSlotStart(m.Tip.Header) &&
 		p.Seals.GetLowestDue() == nil && !p.Seals.isDueSealFinal() && !m.HasReached(m.ConvertToMonotonic(p.computeOpeningTime(timeUnixMillis)))
 }
 

@@ -41,12 +41,17 @@ func (s *Seals) needsDueProof(header *protocol.Header) bool {
 	return header.SealDigest != nil && !s.isDueSealFinal()
 }
 
-// NeedsProof reports whether header, a new child of the head, is the first to record some seal.
+// NeedsProof reports whether header, a new child of the tip, is the first to record some seal.
 func (s *Seals) NeedsProof(header *protocol.Header) bool {
 	for range header.IterateNewEarlySeals() {
 		return true
 	}
 	return s.needsDueProof(header)
+}
+
+// AwaitsTipCommit reports whether header records the seal of the tip, which cannot be verified before the tip is committed.
+func (s *Seals) AwaitsTipCommit(header *protocol.Header) bool {
+	return s.member.HasUncommittedTip() && header.EarlySeals[0] != nil
 }
 
 // CopyProofs gives destination the signatures that header needs from source, which is verified, and their cached availability.

@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -94,17 +95,24 @@ type Stamps struct {
 	lead float64
 	// timelyCount is the length of the current run of timely roots, and doublingCount how often the required one has doubled.
 	timelyCount, doublingCount int
-	next                       batchStamps
-	certified                  *certifiedStamps
-	// chained holds the cuts for chainedBatch that precede its parent's certificate.
-	chained      batchStamps
-	chainedBatch uint64
+	// cuts holds the batches after the head: an uncommitted tip, the next batch, and that of a chained anchor.
+	cuts      map[uint64]*batchStamps
+	certified *certifiedStamps
 }
+
+func (s *Stamps) getCuts(batch uint64) *batchStamps {
+	if s.cuts[batch] == nil {
+		s.cuts[batch] = new(batchStamps)
+	}
+	return s.cuts[batch]
+}
+
+func (s *Stamps) getNext() *batchStamps { return s.getCuts(s.member.Child.Batch) }
 
 // SendRoot sends the stamp root ahead of the anchor: by the member's lead before the batch opens, and to the next coordinator when a round
 // is being skipped. In a retry, a third of the anchors arrive after the proposal, and their stamps would otherwise wait another slot.
 func (s *Stamps) SendRoot(slot *pacemaker.Slot, isSkipping bool) {
-	m, stamps, round := s.member, &s.next, s.member.Round
+	m, stamps, round := s.member, s.getNext(), s.member.Round
 	if stamps.isAwaitingCut = !slot.IsOpen && stamps.round == 0 && s.hasPending(); slot.IsOpen {
 		round++
 	}
@@ -123,8 +131,8 @@ func (s *Stamps) SendRoot(slot *pacemaker.Slot, isSkipping bool) {
 	}
 	message, coordinator := &wire.StampRoot{Batch: m.Child.Batch, Root: *stamps.root}, m.GetPeer(m.GetCoordinator(round))
 	// A lost root delays its stamps by a slot. A carrier would also audit, and so delay the batch.
-	if sentAt := m.GetProgress(); stamps.isCarrying {
-		s.sender.SendUntil(func() bool { return slot.IsOpen || m.GetProgress() != sentAt }, message, coordinator)
+	if sentAt := m.GetAttemptID(); stamps.isCarrying {
+		s.sender.SendUntil(func() bool { return slot.IsOpen || m.GetAttemptID() != sentAt }, message, coordinator)
 	} else {
 		s.sender.SendOnce(message, coordinator)
 	}
@@ -133,22 +141,26 @@ func (s *Stamps) SendRoot(slot *pacemaker.Slot, isSkipping bool) {
 func (s *Stamps) hasPending() bool { return s.source != nil && s.source.HasPending() }
 
 func (s *Stamps) noteTimelyCut(slot *pacemaker.Slot) {
-	s.next.earlyRound, s.next.hadFullLead = s.member.Round, s.member.Now.Monotonic < slot.OpensAt+s.member.ScalePeriod(stampLeadStep/2-s.lead)
+	stamps := s.getNext()
+	stamps.earlyRound, stamps.hadFullLead = s.member.Round, s.member.Now.Monotonic < slot.OpensAt+s.member.ScalePeriod(stampLeadStep/2-s.lead)
 }
 
 // NoteAnchor follows the anchor of the current round. A coordinator waits for those that are taken as their batch falls due.
 func (s *Stamps) NoteAnchor(slot *pacemaker.Slot) {
-	if m := s.member; s.next.root != nil && s.next.earlyRound != m.Round && m.Now.Monotonic < slot.DueAt+m.ScalePeriod(stampLeadStep/2) {
+	m, stamps := s.member, s.getNext()
+	if stamps.root != nil && stamps.earlyRound != m.Round && m.Now.Monotonic < slot.DueAt+m.ScalePeriod(stampLeadStep/2) {
 		s.noteTimelyCut(slot)
 	}
 }
 
-// cutChainedTree returns the root for a chained anchor, or nil.
-func (s *Stamps) cutChainedTree() *protocol.Hash {
-	if s.chained, s.chainedBatch = (batchStamps{}), s.member.Child.Batch+1; s.hasPending() {
-		s.cutTree(&s.chained, s.chainedBatch, s.member.Round)
+// cutChainedTree returns the root for a chained anchor of round, or nil.
+func (s *Stamps) cutChainedTree(round uint64) *protocol.Hash {
+	batch, stamps := s.member.Child.Batch+1, new(batchStamps)
+	s.cuts[batch] = stamps
+	if s.hasPending() {
+		s.cutTree(stamps, batch, round)
 	}
-	return s.chained.root
+	return stamps.root
 }
 
 func (s *Stamps) cutTree(stamps *batchStamps, batch, round uint64) {
@@ -161,21 +173,26 @@ func (s *Stamps) cutTree(stamps *batchStamps, batch, round uint64) {
 
 // GetRoot returns the root for the anchor of round, or nil. It cuts the tree unless a recent one exists.
 func (s *Stamps) GetRoot(round uint64) *protocol.Hash {
-	if (s.next.round < round || s.member.Now.Monotonic > s.next.cutAt+s.member.ScalePeriod(1)) && s.hasPending() {
-		s.cutTree(&s.next, s.member.Child.Batch, round)
+	stamps := s.getNext()
+	if (stamps.round < round || s.member.Now.Monotonic > stamps.cutAt+s.member.ScalePeriod(1)) && s.hasPending() {
+		s.cutTree(stamps, s.member.Child.Batch, round)
 	}
-	return s.next.root
+	return stamps.root
 }
 
 // KeepPath takes the path, which may be nil, that the coordinator of a proposal has for this member.
 // A valid one outlasts the round, because a repeat of the header carries no path.
 func (s *Stamps) KeepPath(path *protocol.Path, header *protocol.Header, headerHash protocol.Hash) {
-	stamps := &s.next
+	stamps := s.cuts[header.Batch]
 	if s.certified != nil && s.certified.batch.Hash == headerHash {
 		stamps = &s.certified.batchStamps
 		defer s.reportResult()
 	}
-	if stamps.answeredHash = headerHash; stamps.coversAnyCut(path, header) {
+	if stamps == nil {
+		return
+	}
+	stamps.answeredHash = headerHash
+	if stamps.coversAnyCut(path, header) {
 		stamps.paths = local.AppendBounded(stamps.paths, path, MaxStampCutCount)
 	}
 }
@@ -188,10 +205,10 @@ func (s *Stamps) HandleBatch(batch *safety.Batch) {
 	isOnSchedule := parent != nil && batch.Certificate.VoteRound == header.ParentRound+1 &&
 		batch.Verifier.ComputeSlotStart(header.TimeUnixMillis) == batch.Verifier.ComputeNextSlotStart(parent.Header) &&
 		m.Now.GetUnixMillis() < header.TimeUnixMillis+m.ScalePeriod(maxRecentHeaderAge).Milliseconds()
-	stamps := &certifiedStamps{s.next, batch, local.Commit{Certificate: batch.Certificate, IsOnSchedule: isOnSchedule}, m.Now.Monotonic + m.GetBaseDelayBound()}
-	if s.next, s.certified = (batchStamps{}), stamps; s.chainedBatch == header.Batch+1 {
-		s.next = s.chained
-	}
+	result := local.Commit{Certificate: batch.Certificate, IsOnSchedule: isOnSchedule}
+	stamps := &certifiedStamps{*s.getCuts(header.Batch), batch, result, m.Now.Monotonic + m.GetBaseDelayBound()}
+	s.certified = stamps
+	maps.DeleteFunc(s.cuts, func(cutBatch uint64, _ *batchStamps) bool { return cutBatch <= header.Batch })
 	if len(stamps.roots) == 0 || stamps.answeredHash == batch.Hash || !s.sender.UsesDatagrams(m.GetPeer(header.Coordinator)) {
 		s.reportResult()
 	}

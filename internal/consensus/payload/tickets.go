@@ -48,8 +48,8 @@ func (t *Tickets) getAnnouncementLead() time.Duration {
 // election holds the tickets for one batch.
 type election struct {
 	input signer.TicketInput
-	// holdEndsAt is when the batch may first be anchored, and sealHoldEndsAt when that may be without the due seal.
-	holdEndsAt, sealHoldEndsAt time.Duration
+	// holdEndsAt is when the batch may first be anchored.
+	holdEndsAt time.Duration
 	// lowest is the lowest known ticket of a member that was unconvicted on its arrival.
 	lowest, own *verify.Ticket
 	// cache maps each checked claim to its ticket, or to nil if it is invalid.
@@ -100,19 +100,15 @@ func (t *Tickets) findElection(batch uint64) *election {
 	return t.elections[batch]
 }
 
-// StartBatch follows a new head, and returns the end of the next batch's ticket hold.
-// Its election begins anew if the head convicts the holder of its lowest ticket, which has silenced the others.
-func (t *Tickets) StartBatch() (holdEndsAt time.Duration) {
+// StartBatch follows a new tip. An election begins anew if the tip convicts the holder of its lowest ticket, which has silenced the others.
+func (t *Tickets) StartBatch() {
 	m := t.member
 	maps.DeleteFunc(t.elections, func(batch uint64, held *election) bool {
-		return batch <= m.Head.Header.Batch || held.lowest != nil && m.IsConvicted(held.lowest.GetClaim().Member)
+		// The election of an uncommitted tip stays, because another header may replace it.
+		return batch <= m.Head.Header.Batch || batch >= m.Child.Batch && held.lowest != nil && m.IsConvicted(held.lowest.GetClaim().Member)
 	})
-	next := t.findElection(m.Child.Batch)
 	for offset := range uint64(safety.OpenElectionCount) {
 		t.findElection(m.Child.Batch + offset)
-	}
-	if following := t.findElection(m.Child.Batch + 1); following != nil {
-		following.sealHoldEndsAt = m.Now.Monotonic + m.ScalePeriod(sealHold)
 	}
 	for _, peer := range m.Others {
 		for index, early := range t.early.GetState(peer) {
@@ -122,7 +118,6 @@ func (t *Tickets) StartBatch() (holdEndsAt time.Duration) {
 			}
 		}
 	}
-	return max(next.holdEndsAt, next.sealHoldEndsAt)
 }
 
 func (t *Tickets) verifyClaim(current *election, claim protocol.TicketClaim) *verify.Ticket {
@@ -177,7 +172,7 @@ func (t *Tickets) HandleTicket(sender *local.Peer, setNumber uint32, message *wi
 		return
 	}
 	if message.Prefix > t.getAnnouncementLimit() || current.lowest != nil && message.Prefix > current.lowest.GetPrefix() {
-		// It counts if the next head convicts the holder of the lowest.
+		// It counts if the next tip convicts the holder of the lowest.
 		t.early.GetState(sender)[message.Batch%safety.OpenElectionCount] = earlyTicket{setNumber, message}
 		return
 	}
@@ -218,7 +213,7 @@ func (t *Tickets) HandleProof(result signer.UnloggedResult) {
 // AnnounceTickets draws this member's tickets ahead of their slots, and announces one if it is low. It reports whether it has begun a draw.
 func (t *Tickets) AnnounceTickets(slot *pacemaker.Slot) (isDrawing bool) {
 	m, parameters := t.member, t.member.GetParameters()
-	dueUnixMillis := m.Verifier.ComputeNextSlotStart(m.Head.Header) - int64(parameters.RoundLeadMillis)
+	dueUnixMillis := m.Verifier.ComputeNextSlotStart(m.Tip.Header) - int64(parameters.RoundLeadMillis)
 	for offset := range int64(safety.OpenElectionCount) {
 		// This is the earliest opening, however late the batches before it end.
 		dueAt := min(m.ConvertToMonotonic(dueUnixMillis+offset*int64(parameters.PeriodMillis)), slot.DueAt+m.ScalePeriod(float64(offset)))

@@ -401,7 +401,7 @@ func (r *Recovery) AdvanceRecovery() {
 	}
 	if !r.HasQuorum && r.fence.CountReplies()+1 >= m.Verifier.QuorumSize {
 		if r.HasQuorum = true; !r.wasCurrent {
-			r.pending = signer.Position{SetNumber: m.Verifier.MemberSet.Number, Round: m.FindJustification().MissingRound}
+			r.pending = signer.Position{SetNumber: m.Verifier.MemberSet.Number, Round: m.FindUnsettledRound()}
 		}
 	}
 	if r.followLease() {

@@ -26,7 +26,7 @@ func (s *State) applyCommit(commit verify.Commit) {
 		s.addOpenBatch(commit)
 		return
 	}
-	if s.findRequiredVerifier(&certificate.Header, s.Child.Batch) != verifier {
+	if s.findRequiredVerifier(&certificate.Header, s.Head.Header.Batch+1) != verifier {
 		return
 	}
 	s.noteCommit(commit)
@@ -34,7 +34,7 @@ func (s *State) applyCommit(commit verify.Commit) {
 		s.reportFork(held, certificate)
 	} else {
 		s.appendCommit(commit)
-		s.applyStoredCommits()
+		s.applyStoredCertificates()
 	}
 }
 
@@ -72,7 +72,7 @@ func (s *State) jumpToCommits(history protocol.Frontier, commits []verify.Commit
 		s.recordCommit(commit)
 	}
 	s.startAfterHead(history)
-	s.applyStoredCommits()
+	s.applyStoredCertificates()
 }
 
 // appendCommit makes commit, which is for the batch after the head, the new head.
@@ -92,7 +92,7 @@ func newBatch(commit verify.Commit) *Batch {
 
 func (s *State) recordCommit(commit verify.Commit) {
 	head := newBatch(commit)
-	s.Head = head
+	s.Head, s.Tip = head, head
 	s.recent = append(s.recent[max(0, len(s.recent)+1-wire.MaxChainCommitCount):], head)
 	s.changes.Batches = append(s.changes.Batches, head)
 }
@@ -119,12 +119,19 @@ func (s *State) startAfterHead(parentHistory protocol.Frontier) {
 }
 
 func (s *State) deriveChild() {
-	child := s.Verifier.DeriveChild(s.Head.Header, s.Head.Verifier)
-	child.HistoryRoot = s.history.ComputeRoot()
-	if s.Child == nil || s.Child.Seed != child.Seed || s.Child.MemberSetHash != child.MemberSetHash {
+	child, history := s.Verifier.DeriveChild(s.Tip.Header, s.Tip.Verifier), s.history
+	if s.HasUncommittedTip() {
+		history = history.AppendHeader(s.Tip.Hash)
+	}
+	child.HistoryRoot = history.ComputeRoot()
+	// Two headers for the last batch of an epoch give their children one seed, but may exclude different members.
+	if s.Child == nil || s.Child.Seed != child.Seed || s.Child.MemberSetHash != child.MemberSetHash || !s.Child.Excluded.Equal(child.Excluded) {
 		s.Order = s.Verifier.ComputeCoordinatorOrder(child)
 	}
-	s.Child, s.prepared = child, nil
+	s.Child, s.justification, s.changes.HasMoved = child, nil, true
+	if s.prepared != nil && s.prepared.Batch <= s.Head.Header.Batch {
+		s.prepared = nil
+	}
 }
 
 // RefreshSets follows a new handover in Trust, or a new candidate.
@@ -164,7 +171,7 @@ func (s *State) completeHandover() {
 // the head, whatever round committed it. No certificate of another set counts.
 func (s *State) enterMemberSet(verifier *protocol.Verifier) {
 	s.dropUnlinkedBatches()
-	s.Verifier, s.End, s.Round = verifier, s.Trust.GetTerm(verifier).End, 0
+	s.Verifier, s.End, s.Round, s.Tip = verifier, s.Trust.GetTerm(verifier).End, 0, s.Head
 	s.quorums, s.skips = make(map[uint64]verify.Certificate), make(map[uint64]verify.Certificate)
 	s.changes.SetEntries, s.changes.Prepared = append(s.changes.SetEntries, s.Head), nil
 	s.setBaseRound(s.Head.Header.Round)

@@ -21,7 +21,7 @@ func (s *State) selectCertificates(chain *wire.Chain, requiresOpenBatches bool) 
 	if job := s.selectJump(chain); job != nil && (!requiresOpenBatches || s.hasOpenBatches(job)) {
 		return job
 	}
-	job, nextBatch, settledRound := &verify.ChainJob{Verifier: s.Verifier}, s.Child.Batch, uint64(0)
+	job, nextBatch, settledRound := &verify.ChainJob{Verifier: s.Verifier}, s.Head.Header.Batch+1, uint64(0)
 	for index := range chain.Commits {
 		certificate := &chain.Commits[index]
 		if verifier := s.findRequiredVerifier(&certificate.Header, nextBatch); verifier != nil {
@@ -101,7 +101,7 @@ func (s *State) RestoreChain(chain *wire.Chain) {
 	if chain.Proposal != nil {
 		s.preparedProposal = chain.Proposal
 	}
-	if prepared := chain.Prepared; prepared != nil && prepared.Batch == s.Child.Batch {
+	if prepared := chain.Prepared; prepared != nil && prepared.Batch > s.Head.Header.Batch {
 		s.prepared = prepared
 		s.AttachHeader(prepared)
 	}

@@ -15,7 +15,7 @@ const CompactionThreshold = 64
 
 // Justification says which headers rule 2 allows in the current round.
 type Justification struct {
-	// CanExtend allows a new child of the head.
+	// CanExtend allows a new child of the tip.
 	CanExtend bool
 	// Repeatable lists the prepared children of the head that may be repeated, the latest first.
 	Repeatable []*protocol.Header
@@ -32,6 +32,10 @@ func (s *State) FindJustification() *Justification {
 	}
 	result := new(Justification)
 	s.justification = result
+	if s.HasUncommittedTip() {
+		result.CanExtend = true
+		return result
+	}
 	for round := s.Round - 1; round > s.BaseRound; round-- {
 		if quorum := s.quorums[round].GetMessage(); quorum != nil && quorum.Header != nil && quorum.Header.Batch == s.Child.Batch {
 			result.Repeatable = append(result.Repeatable, quorum.Header)
@@ -57,7 +61,6 @@ func (s *State) IsNew(vote *protocol.Statement) bool {
 	return held == nil || held.Type < vote.Type
 }
 
-// acceptCertificate applies rules 1 and 3.
 func (s *State) acceptCertificate(verified verify.Certificate) {
 	if !s.IsNew(&verified.GetMessage().Statement) {
 		return
@@ -70,19 +73,29 @@ func (s *State) acceptCertificate(verified verify.Certificate) {
 	}
 	certificate := AcceptedCertificate{verified.GetMessage(), s.Verifier}
 	s.changes.Certificates, s.justification = append(s.changes.Certificates, certificate), nil
-	if certificate.Type == protocol.TypePrepare && certificate.Round == s.Round {
-		s.changes.Prepared = &certificate
-	}
-	s.Round = max(s.Round, certificate.Round+1)
+	s.leaveRound(certificate.Certificate)
 	if certificate.Type.SkipsRound() {
 		s.skips[certificate.Round] = verified
+		s.SelectTip(s.HasUncommittedTip())
 		return
 	}
 	s.quorums[certificate.Round] = verified
 	if certificate.HeaderHash == s.Head.Hash {
 		s.setBaseRound(certificate.Round)
 	}
-	s.applyStoredCommits()
+	s.applyStoredCertificates()
+}
+
+// leaveRound applies rules 1 and 3 to certificate, unless it is deferred.
+func (s *State) leaveRound(certificate *wire.Certificate) {
+	if certificate.Round < s.Round || s.mustDefer(certificate) {
+		return
+	}
+	if certificate.Type == protocol.TypePrepare && certificate.Round == s.Round {
+		s.changes.Prepared = &AcceptedCertificate{certificate, s.Verifier}
+	}
+	s.Round, s.justification, s.changes.HasMoved = certificate.Round+1, nil, true
+	s.SelectTip(false)
 }
 
 func (s *State) setBaseRound(baseRound uint64) {
@@ -101,18 +114,20 @@ func (s *State) AttachHeader(header *protocol.Header) {
 		}
 	}
 	if isChanged {
-		s.applyStoredCommits()
+		s.applyStoredCertificates()
 	}
 }
 
-// applyStoredCommits moves the head over the commit certificates that continue it.
-func (s *State) applyStoredCommits() {
+// applyStoredCertificates moves the head over the commit certificates that continue it, and then applies the deferred ones.
+func (s *State) applyStoredCertificates() {
 	for _, round := range slices.Sorted(maps.Keys(s.quorums)) {
 		held := s.quorums[round]
-		if commit, isCommit := held.BuildCommit(s.Verifier); isCommit && held.GetMessage().Header.Batch == s.Child.Batch && !s.IsAwaitingSet && !s.isForked {
+		commit, isCommit := held.BuildCommit(s.Verifier)
+		if isCommit && held.GetMessage().Header.Batch == s.Head.Header.Batch+1 && !s.IsAwaitingSet && !s.isForked {
 			s.appendCommit(commit)
 		}
 	}
+	s.applyDeferred()
 }
 
 // FindCertificate returns the certificate that best ends round: one of round, or the head's if round is settled. It may return nil.

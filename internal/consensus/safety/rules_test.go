@@ -30,7 +30,11 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	network := testnet.New(memberCount, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	return newFixtureWithParameters(t, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+}
+
+func newFixtureWithParameters(t *testing.T, parameters protocol.Parameters) *fixture {
+	network := testnet.New(memberCount, 1, parameters)
 	trust := protocol.NewTrustStoreWithVerifier(network.Genesis, network.Verifier)
 	return &fixture{safety.NewState(trust, func(protocol.Hash) *protocol.Verifier { return nil }), t, network}
 }
@@ -89,7 +93,7 @@ func (f *fixture) buildChild() (*protocol.Header, *verify.Ticket) {
 	claim := protocol.TicketClaim{Proof: f.network.Keys[0].ProveTicket(f.Verifier.BuildTicketInput(f.Child.Seed, f.Child.Batch))}
 	winner := verify.CheckTicket(f.Verifier, f.Child.Seed, f.Child.Batch, claim)
 	header := f.DeriveHeader(winner)
-	header.TimeUnixMillis = f.Verifier.ComputeNextSlotStart(f.Head.Header)
+	header.TimeUnixMillis = f.Verifier.ComputeNextSlotStart(f.Tip.Header)
 	return &header, winner
 }
 
@@ -140,7 +144,7 @@ func TestCertificatesDetermineRoundAndAllowedVotes(t *testing.T) {
 			actual := readOutcome(f)
 			require.Equal(t, actual, readOutcome(restarted))
 			if prepared := f.TakeChanges().Prepared; prepared != nil {
-				request := safety.BuildCommitRequest(prepared)
+				request := f.BuildCommitRequest(prepared)
 				require.Equal(t, f.signCertificate(commit, request.Round, prepared.Header).Statement, request.Statement)
 				actual.commitRound = request.Round
 			}

@@ -16,6 +16,7 @@
 // certificate. The signer refuses that pair too, so both exist only if the faulty members and rolled-back vote logs exceed 2q-n.
 //
 // Unlike in Simplex, a prepared header is repeated until it has a commit certificate of its own, so every batch is verifiable alone.
+// The pipelined round, which tip.go defines, lets the first attempt at a batch overlap the commit phase of its parent.
 package safety
 
 import (
@@ -27,7 +28,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// Batch is a header with a commit certificate, or the genesis header.
+// Batch is a header with a commit certificate. Certificate is nil only in the genesis header and in an uncommitted [View.Tip].
 type Batch struct {
 	Header      *protocol.Header
 	Hash        protocol.Hash
@@ -55,7 +56,9 @@ type View struct {
 	IsPipelined bool
 	Round       uint64
 	Head        *Batch
-	// Child holds the fields of the next header that Head determines.
+	// Tip is the parent of the next header: Head, or the prepared child of Head that [State.SelectTip] has selected.
+	Tip *Batch
+	// Child holds the fields of the next header that Tip determines.
 	Child *protocol.Header
 	Order protocol.CoordinatorOrder
 	// BaseRound is the highest round with a prepare or commit certificate for Head. Certificates of earlier rounds are not needed.
@@ -78,6 +81,8 @@ type Changes struct {
 	Fork       *Fork
 	// HasAddedOpenBatch is set once the state holds an open batch that an incomplete jump left out.
 	HasAddedOpenBatch bool
+	// HasMoved is set once View.Round or View.Tip has changed.
+	HasMoved bool
 }
 
 // AcceptedCertificate is a new certificate of the member set of Verifier.
@@ -101,12 +106,12 @@ type State struct {
 	recent []*Batch
 	// history is the tree of the headers up to Head, and parentHistory that of the headers before it.
 	history, parentHistory protocol.Frontier
-	// quorums holds, by round, the commit certificate if there is one, else the prepare certificate.
+	// quorums holds, by round, the commit certificate if there is one, else the prepare certificate. Those from Round on are deferred.
 	// skips holds the first skip or abstention certificate.
 	quorums, skips map[uint64]verify.Certificate
 	// justification caches FindJustification.
 	justification *Justification
-	// prepared is the latest header of the next batch that this member asked to prepare.
+	// prepared is the latest header after Head that this member asked to prepare.
 	prepared *protocol.Header
 	// preparedProposal is the latest proposal that this member asked to prepare, or nil.
 	preparedProposal *protocol.SignedStatement
@@ -131,8 +136,11 @@ func (s *State) TakeChanges() (changes Changes) {
 	return changes
 }
 
-// GetCoordinator returns the coordinator of the next batch in round.
+// GetCoordinator returns the coordinator of the next batch in round, or that of an uncommitted tip in the round that proposed it.
 func (view *View) GetCoordinator(round uint64) protocol.MemberID {
+	if view.HasUncommittedTip() && round == view.Tip.Header.Round {
+		return view.Tip.Header.Coordinator
+	}
 	return view.Order.GetCoordinator(view.Child.Batch, round)
 }
 
@@ -149,7 +157,7 @@ func (view *View) GetProgress() wire.Progress {
 // GetParameters returns those of the current member set.
 func (view *View) GetParameters() protocol.Parameters { return view.Verifier.MemberSet.Parameters }
 
-// IsConvicted reports whether Head convicts id.
+// IsConvicted reports whether Tip convicts id.
 func (view *View) IsConvicted(id protocol.MemberID) bool {
 	index, isMember := view.Verifier.MemberSet.FindIndex(id)
 	return isMember && view.Child.Convicted.Contains(index)
@@ -175,5 +183,7 @@ func (s *State) GetFrontier() protocol.Frontier { return s.history }
 
 // HasChanges reports whether TakeChanges would return any.
 func (s *State) HasChanges() bool {
-	return len(s.changes.Certificates)+len(s.changes.Batches)+len(s.changes.SetEntries) > 0 || s.changes.Fork != nil || s.changes.HasAddedOpenBatch
+	changes := &s.changes
+	return len(changes.Certificates)+len(changes.Batches)+len(changes.SetEntries) > 0 ||
+		changes.Fork != nil || changes.HasAddedOpenBatch || changes.HasMoved
 }

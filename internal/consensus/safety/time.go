@@ -46,7 +46,7 @@ func NewTimeRule(parameters protocol.Parameters, attempt uint64, roundTrip time.
 }
 
 // GetAttempt returns the number of the current attempt at the next batch, on which all members in a round agree.
-func (view *View) GetAttempt() uint64 { return view.Round - view.Head.Header.Round }
+func (view *View) GetAttempt() uint64 { return view.Round - view.Tip.Header.Round }
 
 // HasGrownAllowance reports whether so many attempts at the next batch have failed that its allowance doubles.
 func (view *View) HasGrownAllowance() bool { return view.GetAttempt() > baseAttemptCount }

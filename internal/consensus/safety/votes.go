@@ -10,7 +10,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// IsJustified reports whether rule 2 allows proposal in the current round. A repeat needs no
+// IsJustified reports whether rule 2 or 4 allows proposal in the current round. A repeat needs no
 // further check, because its prepare certificate vouches for the header.
 func (s *State) IsJustified(proposal verify.Proposal) bool {
 	header, hash, allowed := proposal.GetHeader(), proposal.GetStatement().HeaderHash, s.FindJustification()
@@ -21,7 +21,7 @@ func (s *State) IsJustified(proposal verify.Proposal) bool {
 	return slices.ContainsFunc(allowed.Repeatable, isProposed) || allowed.CanCompact && hash == s.Head.Hash
 }
 
-// DeriveHeader returns the fields of a new header that the head, the round and the winning ticket determine.
+// DeriveHeader returns the fields of a new header that the tip, the round and the winning ticket determine.
 func (view *View) DeriveHeader(winner *verify.Ticket) protocol.Header {
 	header := *view.Child
 	header.Round, header.Coordinator = view.Round, view.GetCoordinator(view.Round)
@@ -30,7 +30,7 @@ func (view *View) DeriveHeader(winner *verify.Ticket) protocol.Header {
 	return header
 }
 
-// OpenElectionCount is the number of batches after the head whose tickets can be drawn. The seed and the member set of the
+// OpenElectionCount is the number of batches after the tip whose tickets can be drawn. The seed and the member set of the
 // last are known even in the shortest epoch, because only the first half of an epoch affects them.
 const OpenElectionCount = protocol.MinEpochLength/2 + 1
 
@@ -51,11 +51,11 @@ func (view *View) GetMaxNewConvictionCount() int {
 	return wire.MaxNewConvictionCount
 }
 
-// IsChild reports whether proposal can be the head's child, with winner as its ticket. The caller
+// IsChild reports whether proposal can be the tip's child, with winner as its ticket. The caller
 // checks what the coordinator chooses: the time, the lead, the new seals, the next member set and the new convictions.
 func (view *View) IsChild(proposal verify.Proposal, winner *verify.Ticket) bool {
 	actual, expected := proposal.GetHeader(), view.DeriveHeader(winner)
-	if actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header) {
+	if actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Tip.Header) {
 		return false
 	}
 	if inherited, proposed := expected.Convicted, actual.Convicted; proposed.GetSize() != inherited.GetSize() ||
@@ -107,11 +107,17 @@ func (s *State) buildRequest(statement protocol.Statement, prepared *protocol.He
 }
 
 // BuildCommitRequest returns the commit vote for [Changes.Prepared].
-func BuildCommitRequest(prepared *AcceptedCertificate) signer.Request {
+func (s *State) BuildCommitRequest(prepared *AcceptedCertificate) signer.Request {
+	chain := new(wire.Chain)
+	if s.IsPipelined {
+		// Rule 6: the prepare vote may have preceded the commit certificate of the header's parent.
+		chain = s.BuildCommits(0)
+	}
+	chain.Certificates = []wire.Certificate{*prepared.Certificate}
 	statement := prepared.Statement
 	statement.Type = protocol.TypeCommit
 	return signer.Request{
 		Position:  signer.Position{SetNumber: prepared.Verifier.MemberSet.Number, Round: prepared.Round},
-		Statement: statement, Attachment: codec.Encode(&wire.Chain{Certificates: []wire.Certificate{*prepared.Certificate}}),
+		Statement: statement, Attachment: codec.Encode(chain),
 	}
 }

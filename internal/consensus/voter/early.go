@@ -5,7 +5,6 @@ import (
 
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -41,19 +40,4 @@ func (v *Voter) ReleaseCommits() {
 		v.releaseVote(vote)
 		return true
 	})
-}
-
-// takeChainedAnchor anchors the child of a header that has just been prepared, if it falls due before the commit certificate arrives.
-// A batch then takes three trips of the period instead of four. The parent must leave the child's inputs and coordinator unchanged.
-func (v *Voter) takeChainedAnchor() {
-	m, parent := v.member, v.member.FindPreparedHeader(v.member.Round-1)
-	if v.votes.chainedBatch != 0 || parent == nil || parent.Batch != m.Child.Batch || parent.Round != m.Round-1 || m.FindJustification().CanExtend ||
-		m.GetParameters().SealLag < 2 || m.Verifier.IsEpochEnd(parent) || !parent.Convicted.Equal(m.Child.Convicted) || !v.mayAnchor() ||
-		!m.HasReached(m.ConvertToMonotonic(m.Verifier.ComputeNextSlotStart(parent)-int64(m.GetParameters().RoundLeadMillis))) {
-		return
-	}
-	if anchor := v.payload.BuildChainedAnchor(); anchor != nil {
-		v.votes.chainedBatch = anchor.Batch
-		m.RequestUnlogged(signer.UnloggedRequest{Anchor: anchor})
-	}
 }

@@ -42,8 +42,9 @@ func (v *Voter) HandleProposal(sender *local.Peer, proposal *wire.Proposal) bool
 	}
 	*v.ownCopies.GetState(sender) = proposal
 	// Every member coordinates some round, so only the attempts at the next batch count.
-	isAttempt := m.Head.Header.Round < statement.Round && statement.Round <= m.Round+1
-	if isAttempt && sender.ID == m.GetCoordinator(statement.Round) || statement.HeaderHash == m.Head.Hash && sender.ID == header.Coordinator {
+	isAttempt := m.Head.Header.Round < statement.Round && statement.Round <= m.Round+1 && sender.ID == m.GetCoordinator(statement.Round)
+	isChained := v.chained.isFor(header.Batch, statement.Round) && sender == v.chained.coordinator
+	if isAttempt || isChained || statement.HeaderHash == m.Head.Hash && sender.ID == header.Coordinator {
 		v.payload.Stamps.KeepPath(proposal.StampPath, header, statement.HeaderHash)
 		v.HasFailedProposal = v.HasFailedProposal || header.Batch == m.Child.Batch && statement.Round < m.Round
 	}
@@ -53,7 +54,9 @@ func (v *Voter) HandleProposal(sender *local.Peer, proposal *wire.Proposal) bool
 
 // HandleForwarded keeps each collector's latest copy until the member is in its round.
 func (v *Voter) HandleForwarded(sender *local.Peer, message *wire.ForwardedProposal) {
-	if statement := &message.Proposal.Statement; statement.Round >= v.member.Round && (v.topology.IsCollector(sender) || sender.ID == v.member.GetCoordinator(statement.Round)) {
+	round := message.Proposal.Statement.Round
+	isCoordinator := sender.ID == v.member.GetCoordinator(round) || sender == v.chained.coordinator && round == v.chained.round
+	if round >= v.member.Round && (v.topology.IsCollector(sender) || isCoordinator) {
 		v.forwarded = append(slices.DeleteFunc(v.forwarded, func(held forwardedCopy) bool { return held.collector == sender }), forwardedCopy{sender, message})
 	}
 }
@@ -77,7 +80,9 @@ func (v *Voter) IsProposed(headerHash protocol.Hash) bool {
 // ReadProposals verifies the copies of the current round's proposal that have arrived. A collector forwards the first complete one.
 func (v *Voter) ReadProposals() {
 	m, current, coordinator := v.member, v.attempt, v.member.GetCoordinatorPeer()
-	if own := *v.ownCopies.GetState(coordinator); own != nil && current.OwnCopy == nil && own.Statement.Round == m.Round && v.hasOwnCopy(coordinator, m.Round) {
+	own := *v.ownCopies.GetState(coordinator)
+	if own != nil && current.OwnCopy == nil && own.Statement.Round == m.Round && v.hasOwnCopy(coordinator, m.Round) &&
+		!v.payload.Seals.AwaitsTipCommit(&own.Header) {
 		if current.OwnCopy = own; !v.readCopy(coordinator, coordinator, own) {
 			current.refusal = ReasonInvalidProposal
 		}
@@ -89,6 +94,9 @@ func (v *Voter) ReadProposals() {
 		statement := &held.Proposal.Statement
 		if statement.Round != m.Round || held.Coordinator != coordinator.ID || statement.MemberSetHash != m.Verifier.MemberSetHash {
 			return statement.Round < m.Round
+		}
+		if v.payload.Seals.AwaitsTipCommit(&held.Proposal.Header) {
+			return false
 		}
 		if current.refusal == "" && !m.IsOffender(held.collector) && !v.readCopy(coordinator, held.collector, &held.Proposal) {
 			m.MarkOffender(held.collector)
@@ -116,8 +124,8 @@ func (v *Voter) readCopy(coordinator, sender *local.Peer, message *wire.Proposal
 	if needsSeal && !current.HasValidSeal {
 		current.HasValidSeal = v.payload.Seals.VerifyProofs(sender, header, message) == payload.VerdictValid
 	}
-	if v.forwarding.attempt != m.GetProgress() && (!needsSeal || current.HasValidSeal) && header.Batch-m.Head.Header.Batch <= 1 && coordinator != m.Self && v.topology.IsCollector(m.Self) {
-		v.forwarding = forwarding{m.GetProgress(), m.Now.Monotonic, &wire.ForwardedProposal{
+	if v.forwarding.attempt != m.GetAttemptID() && (!needsSeal || current.HasValidSeal) && header.Batch-m.Tip.Header.Batch <= 1 && coordinator != m.Self && v.topology.IsCollector(m.Self) {
+		v.forwarding = forwarding{m.GetAttemptID(), m.Now.Monotonic, &wire.ForwardedProposal{
 			Coordinator: coordinator.ID, Proposal: wire.Proposal{Statement: signed.Statement, Signature: signed.Signature, Header: *header},
 		}}
 		if needsSeal {
@@ -137,7 +145,7 @@ type forwarding struct {
 
 // AnswerRequest sends the forwarded proposal again, and reports whether this member has one for the request.
 func (v *Voter) AnswerRequest(sender *local.Peer, request *wire.ProposalRequest) bool {
-	isHeld := v.forwarding.attempt == v.member.GetProgress() && request.Round == v.member.Round
+	isHeld := v.forwarding.attempt == v.member.GetAttemptID() && request.Round == v.member.Round
 	if isHeld && v.topology.AdmitAnswer(sender, delivery.AnswerProposal, v.forwarding.sentAt) {
 		v.topology.SendAnswer(sender, delivery.AnswerProposal, v.forwarding.sentAt, v.forwarding.message)
 	}
@@ -205,15 +213,15 @@ func (current *attempt) noteOrigin(origin time.Time) {
 	}
 }
 
-// keepAdvance follows a new head. A quorum that needs this member's slow clock would otherwise fail as many attempts at each batch.
+// keepAdvance follows a higher tip. A quorum that needs this member's slow clock would otherwise fail as many attempts at each batch.
 // Only a grown allowance starts that, and the first batch within the base allowance ends it, so a faulty coordinator keeps nothing from an honest one.
 func (v *Voter) keepAdvance() {
 	m, prepared, wasKept := v.member, v.lastPrepared, v.keptAdvanceMillis > 0
 	v.keptAdvanceMillis, v.lastPrepared = 0, nil
-	if prepared == nil || prepared.Proposal.GetStatement().HeaderHash != m.Head.Hash {
+	if prepared == nil || prepared.Proposal.GetStatement().HeaderHash != m.Tip.Hash {
 		return
 	}
-	header := m.Head.Header
+	header := m.Tip.Header
 	base := safety.NewTimeRule(m.GetParameters(), 1, 0).AllowanceMillis
 	hasGrown := safety.NewTimeRule(m.GetParameters(), header.Round-header.ParentRound, 0).AllowanceMillis > base
 	if (wasKept || hasGrown) && prepared.advanceMillis > base+int64(m.GetParameters().RoundLeadMillis) {

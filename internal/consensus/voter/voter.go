@@ -34,16 +34,13 @@ type attempt struct {
 	endedAt time.Duration
 }
 
-// roundVotes outlasts a change of the head within a round.
+// roundVotes outlasts a change of the tip within a round.
 type roundVotes struct {
 	// preparedIn is the attempt in which the member asked for its prepare vote.
 	preparedIn *attempt
 	// logged holds the skip vote and the abstention, by type.
 	logged          [protocol.TypeAbstain + 1]*wire.Vote
 	isSkipRequested bool
-	// chainedBatch is the batch of the round's chained anchor, or 0, and chained is that anchor once it is signed.
-	chainedBatch uint64
-	chained      *signer.UnloggedResult
 }
 
 func (votes *roundVotes) hasVoted() bool {
@@ -70,6 +67,8 @@ type Voter struct {
 
 	// keptAdvanceMillis is how far a header may be ahead of the clock in any attempt, because the latest batch was as far ahead. It is usually 0.
 	keptAdvanceMillis int64
+	// highestBatch is the highest that has been the next batch.
+	highestBatch uint64
 	// lastPrepared is the latest attempt in which the member prepared a new header, or nil.
 	lastPrepared *attempt
 	// disagreementRound is the latest round that failed with ReasonClockDisagreement.
@@ -77,6 +76,7 @@ type Voter struct {
 
 	attempt *attempt
 	votes   roundVotes
+	chained chainedAnchor
 	// ownCopies holds each peer's first proposal for its latest round, and forwarded the unread copies from collectors.
 	ownCopies  local.PeerMap[*wire.Proposal]
 	forwarded  []forwardedCopy
@@ -95,7 +95,7 @@ func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topol
 	}
 }
 
-// StartAttempt follows a new round, a new head, or both.
+// StartAttempt follows a new round, a new tip, or both.
 func (v *Voter) StartAttempt(isNewRound, isNewBatch bool) {
 	v.HasFailedProposal = v.HasFailedProposal || v.attempt.Proposal.GetHeader() != nil
 	v.attempt.endedAt, v.attempt = v.member.Now.Monotonic, &attempt{endedAt: local.Never}
@@ -104,8 +104,10 @@ func (v *Voter) StartAttempt(isNewRound, isNewBatch bool) {
 	}
 	if isNewBatch {
 		v.TimeFailure, v.HasFailedProposal = "", false
+	}
+	if batch := v.member.Child.Batch; batch > v.highestBatch {
+		v.highestBatch = batch
 		v.keepAdvance()
-		v.Clock.ConfirmClock(v.member.Now, v.member.Head.Header.TimeUnixMillis)
 	}
 }
 
@@ -135,9 +137,9 @@ func (v *Voter) TakeAnchor() {
 	if v.attempt.isAnchorRequested || !v.pacemaker.Slot.IsOpen || !v.member.FindJustification().CanExtend || !v.mayAnchor() {
 		return
 	}
-	if v.votes.chained != nil && v.votes.chainedBatch == v.member.Child.Batch {
+	if v.canReuseChainedAnchor() {
 		v.attempt.isAnchorRequested = true
-		v.SendAnchor(*v.votes.chained)
+		v.SendAnchor(*v.chained.result)
 	} else if _, isDrawn := v.payload.Tickets.GetLowest(); isDrawn {
 		v.attempt.isAnchorRequested = true
 		v.member.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(v.member.Round)})
@@ -149,15 +151,17 @@ func (v *Voter) mayAnchor() bool {
 	return v.recovery.MaySign(protocol.TypePrepare) && !v.Clock.HasStepped() && !v.recovery.IsTakingOver()
 }
 
-// SendAnchor sends a signed anchor of the current round, which may be a chained one, or an early one of the next.
+// SendAnchor sends a signed anchor: one of the current attempt, a chained one, or an early one for a retry in the next round.
 func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 	m, current, message := v.member, v.attempt, &wire.Anchor{Anchor: *result.Anchor, Availability: v.payload.Seals.FindCitedAvailability(result.Anchor)}
 	message.Signature = result.Signature
 	coordinator := m.GetPeer(m.GetCoordinator(message.Round))
 	switch {
-	case message.Batch == m.Child.Batch+1 && message.Round == m.Round:
-		v.votes.chained = &result
-		v.sender.SendUntil(func() bool { return v.attempt != current }, message, m.GetPeer(m.Order.GetCoordinator(message.Batch, message.Round)))
+	case message.Batch == m.Child.Batch+1 && message.Round >= m.Round && v.chained.isFor(message.Batch, message.Round):
+		v.chained.result = &result
+		v.sendChainedAnchor(message)
+	case message.Ticket != nil && m.IsConvicted(message.Ticket.Member):
+		// The tip has changed while the signer held the request.
 	case message.Batch != m.Child.Batch:
 	case message.Round == m.Round+1 && delivery.IsLargeSet(m):
 		// The anchor of the round itself repairs a loss.
@@ -204,7 +208,7 @@ func (v *Voter) requestProposal(recipients ...*local.Peer) {
 // After a skip vote that is still queued, the signer would spend a write on it, although the other members have skipped too.
 func (v *Voter) RequestCommit(prepared *safety.AcceptedCertificate) {
 	if m := v.member; prepared.Round > m.BaseRound && !m.IsAwaitingSet && !v.pacemaker.HasSkipped(prepared.Round) {
-		if request := safety.BuildCommitRequest(prepared); v.recovery.MaySignAt(request.Position) && m.HasKeys {
+		if request := m.BuildCommitRequest(prepared); v.recovery.MaySignAt(request.Position) && m.HasKeys {
 			m.RequestSignature(request)
 		}
 	}

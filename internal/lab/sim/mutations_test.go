@@ -100,7 +100,7 @@ var mutations = []mutation{
 
 	newMutation("held_commit_vote", "", "none", disableCondition("internal/consensus/voter/early.go", "hold > 0")),
 	newMutation("later_slot", "parent_slot_time", "none",
-		disableCondition(votesPath, "actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header)")),
+		disableCondition(votesPath, "actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Tip.Header)")),
 	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, min(anchor, slowest.UnixMilli())) && ", ""}),
 	newMutation("unmeasured_queueing", "future_proposal", "clock_step",
 		substitution{"internal/consensus/local/queueing.go", "min(anchorQueueCount*", "max(anchorQueueCount*"}),
@@ -122,7 +122,7 @@ var mutations = []mutation{
 		substitution{"internal/consensus/payload/tickets.go", "dueAt-t.getAnnouncementLead()", "dueAt-t.getAnnouncementLead()/3"}),
 	newMutation("audit_for_lower_ticket", "dropped_tickets", "none", disableCondition(payloadPath, "inputs.Ticket.IsLower(winner)")),
 	newMutation("audit_for_seal", "voided_seal", "none", disableCondition(payloadPath, "inputs.Seal != nil")),
-	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(payloadPath, "p.Stamps.next.isCarrying")),
+	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(payloadPath, "stamps.isCarrying")),
 	newDirectedMutation("audit_stamp_roots", "TestLyingCoordinatorCannotKeepStampsOut", substitution{auditPath, " && p.auditStampRoots(response, review)", ""}),
 	newMutation("audit_anchor_count", "forged_audit", "none", disableCondition(auditPath, "len(anchors) < p.member.Verifier.QuorumSize")),
 	newMutation("audit_distinct_anchors", "forged_audit", "none", disableCondition(auditPath, "!hasAscendingMembers(anchors)")),

@@ -307,6 +307,10 @@ func (o *oracle) checkQuorum(vote protocol.Statement) {
 }
 
 func (o *oracle) commitHeader(header *protocol.Header, hash protocol.Hash, voteRound uint64) {
+	if header.Batch > o.getCommittedCount()+1 || header.Batch > 0 && header.ParentHash != o.chain[header.Batch-1].hash {
+		o.reportViolation(PropertyAgreement, "batch=%d has a commit quorum, expected one for its parent first", header.Batch)
+		return
+	}
 	if header.Batch > o.getCommittedCount() {
 		o.simulation.counts["batch"]++
 		maps.DeleteFunc(o.anchors, func(key anchorKey, _ []takenAnchor) bool { return key.batch+retainedBatchCount < header.Batch })
@@ -332,7 +336,9 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 	case *wire.Proposal:
 		statement = body.Statement
 		o.recordProposal(p.id, body)
-		if parent := body.Header.Batch - 1; p.isHonest() && parent <= o.getCommittedCount() && body.Header.HistoryRoot != o.chain[parent].history.ComputeRoot() {
+		parent := body.Header.Batch - 1
+		hasCommittedParent := parent <= o.getCommittedCount() && body.Header.ParentHash == o.chain[parent].hash
+		if p.isHonest() && hasCommittedParent && body.Header.HistoryRoot != o.chain[parent].history.ComputeRoot() {
 			o.reportViolation(PropertyChain, "member=%d proposed a false history root for batch=%d", p.id, body.Header.Batch)
 		}
 	case *wire.Seal:

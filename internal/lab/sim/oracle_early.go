@@ -13,7 +13,8 @@ const PropertyNeverEarly Property = "never early"
 
 // getLead returns how much earlier the anchors of header may be, because it is dated at the first slot after its parent.
 func (o *oracle) getLead(header *protocol.Header) time.Duration {
-	if header.Batch > o.getCommittedCount()+1 || header.TimeUnixMillis != o.verifiers[header.MemberSetHash].ComputeNextSlotStart(o.chain[header.Batch-1].header) {
+	parent := o.proposals[header.ParentHash]
+	if parent == nil || header.TimeUnixMillis != o.verifiers[header.MemberSetHash].ComputeNextSlotStart(parent.header) {
 		return 0
 	}
 	return o.getParameters(header).GetRoundLead()

@@ -152,11 +152,14 @@ func (o *oracle) checkHeader(proposed *proposedHeader, vote protocol.Statement) 
 	for o.chain[nextBatch-1].voteRound > o.getRound(vote) {
 		nextBatch--
 	}
-	if header.Batch != nextBatch {
+	parent := o.chain[nextBatch-1]
+	if prepared := o.findPipelinedParent(header, parent.hash); prepared != nil {
+		o.simulation.counts["child of an uncommitted header"]++
+		parent = committedHeader{header: prepared, hash: header.ParentHash, history: parent.history.AppendHeader(header.ParentHash)}
+	} else if header.Batch != nextBatch {
 		o.reportViolation(PropertyAgreement, "round=%d prepared a new header for batch=%d, expected batch %d", voteRound, header.Batch, nextBatch)
 		return
 	}
-	parent := o.chain[header.Batch-1]
 	verifier := o.getChildVerifier(parent.header)
 	expected := verifier.DeriveChild(parent.header, o.verifiers[parent.header.MemberSetHash])
 	inherited := expected.Convicted
@@ -179,15 +182,28 @@ func (o *oracle) checkHeader(proposed *proposedHeader, vote protocol.Statement) 
 		return
 	}
 	o.checkTime(proposed, parent.header)
-	o.checkElection(header, ticket)
+	o.checkElection(header, parent.header, ticket)
 	o.checkLowestTicket(header, inherited, ticket)
 	o.checkParentSeal(header, parent.header)
 	o.checkSeal(header)
 	o.checkConvictions(header, inherited)
 }
 
-func (o *oracle) checkElection(header *protocol.Header, winner protocol.Ticket) {
-	parent := o.chain[header.Batch-1].header
+// findPipelinedParent returns the parent of header if the pipelined round may extend it before its commit, and otherwise nil.
+// headHash names the latest header that was committed before the round of header.
+func (o *oracle) findPipelinedParent(header *protocol.Header, headHash protocol.Hash) *protocol.Header {
+	proposed, parameters := o.proposals[header.ParentHash], o.getParameters(header)
+	if !o.simulation.scenario.IsPipelined || parameters.SealLag < 2 || parameters.EpochLength < 6 || proposed == nil || !proposed.isPrepared {
+		return nil
+	}
+	parent := proposed.header
+	if parent.ParentHash != headHash || parent.Round+1 != header.Round || o.verifiers[parent.MemberSetHash].IsHandover(parent) {
+		return nil
+	}
+	return parent
+}
+
+func (o *oracle) checkElection(header, parent *protocol.Header, winner protocol.Ticket) {
 	// A ticket of a member that the parent newly convicts may have silenced the higher ones.
 	if header.Batch > 1 && !parent.Convicted.Equal(o.chain[header.Batch-2].header.Convicted) {
 		return

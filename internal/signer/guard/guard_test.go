@@ -32,6 +32,7 @@ type fixture struct {
 	// peerRecords holds the other members' records of this one. A missing record is empty.
 	peerRecords  map[protocol.MemberID]uint64
 	minSetNumber uint32
+	isPipelined  bool
 	instant      local.Instant
 }
 
@@ -70,7 +71,7 @@ func (f *fixture) restartGuard(checkpoint []byte) {
 	require.NoError(f.t, err)
 	f.Guard, err = New(Config{
 		Keyring: NewKeyring(trust, f.network.Keys[:1]), SyncHandovers: func() error { return nil }, Checkpoint: checkpoint,
-		ReadClocks: func() local.Instant { return f.instant },
+		ReadClocks: func() local.Instant { return f.instant }, IsPipelined: f.isPipelined,
 		OpenLog: func(options signer.Options) (*signer.Signer, error) {
 			options.Marker, options.MinSetNumber, options.NonceFile, options.BallotFile = &f.marker, f.minSetNumber, &f.nonceFile, &f.ballotFile
 			return signer.Open(f.network.Verifier.NetworkID, nil, [2]signer.File{f.files[0], f.files[1]}, options)

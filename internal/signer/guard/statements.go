@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
@@ -90,6 +89,9 @@ func (g *Guard) buildRequest(asked signer.Request) (request signer.Request, err 
 		// Up to the horizon, the log and the fence decide on these. Otherwise a cluster could not resume after a power loss everywhere.
 		return s.BuildSkipRequest(statement.Type), nil
 	}
+	if asked.Header != nil {
+		g.selectTip(asked.Header.Batch)
+	}
 	proposal, err := g.checkProposal(asked)
 	switch {
 	case err != nil:
@@ -102,6 +104,25 @@ func (g *Guard) buildRequest(asked signer.Request) (request signer.Request, err 
 		}
 	}
 	return s.BuildPrepareRequest(proposal), nil
+}
+
+// selectTip follows the node's choice between a child of the head and one of its prepared child, for a request about batch.
+func (g *Guard) selectTip(batch uint64) { g.state.SelectTip(batch > g.state.Head.Header.Batch+1) }
+
+// checkAnchor accepts an anchor of the current or the next round, for the next batch or a chained one for the batch after it.
+func (g *Guard) checkAnchor(memberSetHash protocol.Hash, anchor *protocol.Anchor) error {
+	if err := g.checkRound(memberSetHash, anchor.Round, 1); err != nil {
+		return err
+	}
+	s := g.state
+	g.selectTip(anchor.Batch)
+	// The parent of a chained anchor was prepared in the previous round, or is proposed in the current one.
+	// The node requests the latter anchor together with its prepare vote, so the guard may not know that header yet.
+	hasParent := anchor.Round == s.Round && len(s.FindJustification().Repeatable) > 0 || anchor.Round > s.Round && s.IsPipelined
+	if isChained := anchor.Batch == s.Child.Batch+1 && hasParent; anchor.Batch != s.Child.Batch && !isChained {
+		return fmt.Errorf("%w: batch=%d, expected %d", signer.ErrStale, anchor.Batch, s.Child.Batch)
+	}
+	return nil
 }
 
 // checkRound returns nil for the current round and the maxLead rounds after it.
@@ -127,7 +148,7 @@ func (g *Guard) buildCommitRequest(statement protocol.Statement) (signer.Request
 		}
 		return signer.Request{}, fmt.Errorf("%w: the round has no prepare certificate", ErrRefused)
 	}
-	request := safety.BuildCommitRequest(g.prepared)
+	request := g.state.BuildCommitRequest(g.prepared)
 	return request, g.checkAboveHorizon(request.Position)
 }
 
@@ -163,7 +184,7 @@ func (g *Guard) checkProposal(asked signer.Request) (proposal verify.Proposal, e
 	}
 	winner := verify.CheckTicket(s.Verifier, s.Child.Seed, s.Child.Batch, protocol.TicketClaim{Member: header.Leader, Proof: header.TicketProof})
 	if winner == nil || s.IsConvicted(header.Leader) || !s.IsChild(proposal, winner) {
-		return proposal, fmt.Errorf("%w: the header is not a valid child of batch %d", ErrRefused, s.Head.Header.Batch)
+		return proposal, fmt.Errorf("%w: the header is not a valid child of batch %d", ErrRefused, s.Tip.Header.Batch)
 	}
 	return proposal, nil
 }
@@ -199,12 +220,9 @@ func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.Unlogg
 	case asked.Anchor != nil:
 		request.Anchor = new(*asked.Anchor)
 		request.Anchor.Member, request.Anchor.TimeUnixMillis = g.self, g.now.GetUnixMillis()
-		// An early anchor is for the next round, and a chained one for the child of a prepared header.
-		isChained := asked.Anchor.Batch == s.Child.Batch+1 && asked.Anchor.Round == s.Round && len(s.FindJustification().Repeatable) > 0
-		if err = g.checkRound(asked.MemberSetHash, asked.Anchor.Round, 1); err == nil && asked.Anchor.Batch != s.Child.Batch && !isChained {
-			err = fmt.Errorf("%w: batch=%d, expected %d", signer.ErrStale, asked.Anchor.Batch, s.Child.Batch)
-		}
+		err = g.checkAnchor(asked.MemberSetHash, asked.Anchor)
 	case asked.Ticket != nil:
+		g.selectTip(asked.Ticket.Batch)
 		input, isOpen := s.FindTicketInput(asked.Ticket.Batch)
 		if request.Ticket, err = &input, g.checkRound(asked.MemberSetHash, s.Round, 0); !isOpen || input != *asked.Ticket {
 			err = fmt.Errorf("%w: batch=%d with seed=%s is not an open election after batch %d", signer.ErrStale, input.Batch, asked.Ticket.Seed, s.Head.Header.Batch)
