@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"laketon.example/laketon/internal/cli"
+	"laketon.example/laketon/internal/lab/chart"
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/runner"
 	"laketon.example/laketon/internal/lab/scenario"
@@ -25,6 +26,7 @@ import (
 const (
 	clusterDirectoryName = "cluster"
 	reportFileName       = "report.json"
+	chartFileName        = "report.svg"
 )
 
 func newRunCommand() *cobra.Command {
@@ -32,7 +34,7 @@ func newRunCommand() *cobra.Command {
 		Use:   "run SCENARIO.json --out DIR",
 		Short: "Run a fault scenario on this machine and check every promise",
 		Long: `Run starts a cluster, applies the scenario's timeline, drives clients, and checks their history and the
-members' sent statements. It writes DIR/devnet.json once the cluster is ready, and DIR/report.json at the end.
+members' sent statements. It writes DIR/devnet.json once the cluster is ready, and DIR/report.json and DIR/report.svg at the end.
 A scenario that delays or drops packets runs in network namespaces of its own, and needs iproute2, nftables and nsenter.`,
 		Example: "  laketon-lab run scenarios/lying-members.json --members 31 --duration 30s --out /tmp/lying-members",
 	}
@@ -62,6 +64,9 @@ A scenario that delays or drops packets runs in network namespaces of its own, a
 		}
 		reportFile := filepath.Join(options.OutputDirectory, reportFileName)
 		if err := report.WriteFile(reportFile); err != nil {
+			return err
+		}
+		if err := chart.Output.WriteFile(filepath.Join(options.OutputDirectory, chartFileName), chart.DrawReport(report)); err != nil {
 			return err
 		}
 		if _, err := fmt.Fprintln(command.OutOrStdout(), report.FormatText()); err != nil {

@@ -155,6 +155,10 @@ func TestKilledHostResumesItsRun(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, report.HasViolation(), report.FormatText())
 	require.Positive(t, countRecords(t, directory, isLogCheck))
+	require.Positive(t, countRecords(t, directory, func(record history.Record) bool {
+		return record.Probe != nil && record.Probe.TripMicros[1-record.Probe.Index] != history.LostTrip
+	}))
+	require.Equal(t, 2, report.Figures.MachineTime.MachineCount)
 }
 
 func TestRunDelaysAndDropsRealPackets(t *testing.T) {
@@ -178,4 +182,10 @@ func requireDelayedRound(t *testing.T, parameters string, minWaitMillis float64)
 	require.Greater(t, report.Figures.WaitP50Millis, minWaitMillis)
 	require.Equal(t, 4, report.Figures.Usage.MemberCount)
 	require.Positive(t, report.Figures.SentFrames["Vote"].Mean)
+	require.Greater(t, report.Figures.Floor.P50Millis, 20.0, "a quorum needs a datagram from another region")
+	require.Equal(t, "anchor", report.Figures.Phases.Steps[0].Step)
+	require.Positive(t, report.Figures.MemberTime.User.Max)
+	require.Positive(t, report.Figures.MemberTime.VoteLogSync.P50)
+	require.Equal(t, 1, report.Figures.MachineTime.MachineCount)
+	require.FileExists(t, filepath.Join(directory, chartFileName))
 }

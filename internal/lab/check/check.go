@@ -119,12 +119,12 @@ func CheckHistory(recorded *history.History) (*Report, error) {
 		}
 		report.Promises = append(report.Promises, result)
 	}
-	figures := &meter{available, all.evidence, all.entries.meter}
+	figures := newMeter(available, all)
 	for index := range c.run.Expectations {
 		report.Expectations = append(report.Expectations, figures.checkExpectation(&c.run.Expectations[index])...)
 	}
 	report.Expectations = slices.Concat(report.Expectations, figures.checkDefaultLimits(), checkExercised(c.run.Exercises, report.Promises))
-	report.Figures = figures.computeFigures()
+	report.Figures, report.Timeline = figures.computeFigures(), figures.buildTimeline()
 	return report, nil
 }
 

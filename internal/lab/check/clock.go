@@ -69,6 +69,16 @@ func (c *chainIndex) listClockErrors(member protocol.MemberID, limit time.Durati
 	return errors
 }
 
+// findMemberClockOffset returns how far the clock of member was ahead of the real one at instant.
+func (c *chainIndex) findMemberClockOffset(member protocol.MemberID, instant history.Instant) time.Duration {
+	for _, record := range slices.Backward(c.clockSteps) {
+		if record.At <= instant && slices.Contains(record.Clock.Members, member) {
+			return time.Duration(record.Clock.Offset)
+		}
+	}
+	return 0
+}
+
 func (c *chainIndex) findClockOffset(header *certifiedHeader) time.Duration {
 	for _, segment := range slices.Backward(c.clock) {
 		if len((medianClock{segment}).listMatches(header.TimeUnixMillis, span{0, header.firstSeen}, c.getTimeBound(header.Header))) > 0 {

@@ -122,8 +122,8 @@ func (c *meter) findPromptSeals() map[uint64]bool {
 func (c *meter) computeSiteFigures(window span, members []protocol.MemberID, batches []*certifiedHeader) (figures []SiteFigure) {
 	bySite := make(map[string][]protocol.MemberID)
 	for _, id := range members {
-		if int(id) < len(c.run.Sites) {
-			bySite[c.run.Sites[id]] = append(bySite[c.run.Sites[id]], id)
+		if site := c.getSite(id); site != "" {
+			bySite[site] = append(bySite[site], id)
 		}
 	}
 	pairCount, leaderCount := 0, 0
@@ -149,6 +149,8 @@ func (companions *Companions) formatLines() []string {
 	if companions.SlotToSeal.SampleCount > 0 {
 		lines = append(lines, formatLine("final seal", "%s after the slot, without %d late seals; %.1f%% of the honest leaders' batches sealed",
 			companions.SlotToSeal, companions.LateSealCount, 100*companions.SealedShare))
+	} else if companions.DecidedBatchCount > 0 {
+		lines = append(lines, formatLine("final seal", "none was prompt; %.1f%% of the honest leaders' batches sealed", 100*companions.SealedShare))
 	}
 	for _, site := range companions.Sites {
 		lines = append(lines, formatLine(site.Name, "wait %s; %.3f%% served; %.1f%% of the honest leaders for %.1f%% of the pairs",

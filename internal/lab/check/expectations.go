@@ -87,6 +87,7 @@ func (e *expectationCheck) checkWaits() {
 	if limit := e.MaxRecoveryPairCount; limit != nil {
 		e.judgeFigure("max_recovery_pairs", *limit, waits.PairCount, waits.RecoveryPairCount <= *limit, "%d pairs", waits.RecoveryPairCount)
 	}
+	e.checkFloorRatio(&waits)
 	if e.MaxWaitP99Ratio != 0 {
 		quiet := e.computeWaits(e.getWindow(e.QuietFrom, e.QuietTo), e.members)
 		e.judgeFigure("max_wait_p99_ratio", e.MaxWaitP99Ratio, min(waits.PairCount, quiet.PairCount), waits.WaitP99Millis <= e.MaxWaitP99Ratio*quiet.WaitP99Millis,

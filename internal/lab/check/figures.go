@@ -17,6 +17,10 @@ import (
 type Figures struct {
 	Waits
 	Companions
+	Floor       Floor       `json:"floor"`
+	Phases      Phases      `json:"phases"`
+	MemberTime  MemberTime  `json:"member_time"`
+	MachineTime MachineTime `json:"machine_time"`
 	// ReceiptShare is the share of the time and stamp requests that got a receipt.
 	ReceiptShare float64 `json:"receipt_share"`
 	// FramesPerSlot counts both directions. The spreads are over honest members.
@@ -66,7 +70,17 @@ type meter struct {
 	*availability
 	evidence *evidenceChecker
 	// entries is nil in a run without gateways.
-	entries *entrymeter.Meter
+	entries    *entrymeter.Meter
+	pairFloors map[pairKey]time.Duration
+	// machines is indexed by host.
+	machines   map[int]machineSamples
+	batchSteps []*batchSteps
+}
+
+func newMeter(available *availability, all checkers) *meter {
+	c := &meter{availability: available, evidence: all.evidence, entries: all.entries.meter}
+	c.pairFloors, c.machines, c.batchSteps = c.computePairFloors(), c.groupMachineSamples(), c.listBatchSteps()
+	return c
 }
 
 func (c *meter) computeFigures() Figures {
@@ -75,6 +89,8 @@ func (c *meter) computeFigures() Figures {
 	figures.Usage, figures.Companions = c.computeUsage(window, members), c.computeCompanions(window, members)
 	figures.FramesPerSlot, figures.SyncsPerSlot = c.computeSlotRates(members, readFrameCount).computeSpread(), c.computeSlotRates(members, readSyncCount).computeSpread()
 	figures.Entries = c.computeEntryFigures(window, members)
+	figures.Floor, figures.Phases = c.computeFloor(window, members, &figures.Waits), c.computePhases(c.batchSteps)
+	figures.MemberTime, figures.MachineTime = c.computeMemberTime(), c.computeMachineTime()
 	sums := c.sumTallies(window, receiptKinds...)
 	figures.ReceiptShare = computeShare(sums[history.OutcomeOK].CountSamples(), sums.countRequests())
 	figures.SentFrames = c.computeFrameRates(func(frames *history.Frames) map[string]uint64 { return frames.Sent })
@@ -151,17 +167,19 @@ func (f *Figures) formatLines() []string {
 		formatLine("slots", "%d with %d batches (a batch in %.3f%%); %d missed %v, %d left out", f.SlotCount, f.BatchCount, 100*f.BatchShare, f.MissedSlotCount, f.MissedSlots, f.LeftOutSlotCount),
 		formatLine("wait", "p50 %.1f ms, p99 %.1f ms, max %.1f ms; worst member's p99 %.1f ms (member %d); longest gap %.1f ms",
 			f.WaitP50Millis, f.WaitP99Millis, f.WaitMaxMillis, f.WorstMemberP99Millis, f.WorstMember, f.LongestGapMillis),
+		f.Floor.formatFloorLine(),
 		formatLine("served", "%.3f%% within the slot (%d of %d pairs); left out: %d in outages, %d in recovery",
 			100*f.ServedShare, f.ServedPairCount, f.PairCount, f.OutagePairCount, f.RecoveryPairCount),
 		formatLine("time error", "p50 %.1f ms, max %.1f ms from the honest median at first delivery", f.TimeErrorP50Millis, f.TimeErrorMaxMillis),
 		formatLine("roles", "liars led %d of %d batches (%.1f%%) and coordinated %d of %d rounds; %d rounds leaderless; %d batches sealed",
 			f.Roles.LiarLeaderCount, f.Roles.BatchCount, 100*f.Roles.LiarLeaderShare, f.Roles.LiarCoordinatorRoundCount, f.Roles.RoundCount, f.Roles.LeaderlessRoundCount, f.SealedBatchCount),
 	}
-	lines = slices.Concat(lines, f.Companions.formatLines(), f.Attribution.formatLines())
+	lines = slices.Concat(lines, f.Companions.formatLines(), f.Phases.formatLines(), f.MemberTime.formatLines(), f.MachineTime.formatLines(),
+		f.Attribution.formatLines())
 	if len(f.ByzantineTerms) > 0 {
 		lines = append(lines, formatLine("honest rounds", "wait %s", f.HonestWait))
 	}
-	if f.ReceiptShare > 0 {
+	if len(f.Requests[history.RequestTime].Outcomes)+len(f.Requests[history.RequestStamp].Outcomes) > 0 {
 		lines = append(lines, formatLine("receipts", "for %.3f%% of the time and stamp requests", 100*f.ReceiptShare))
 	}
 	if frames, syncs := f.FramesPerSlot, f.SyncsPerSlot; frames.Max+syncs.Max > 0 {

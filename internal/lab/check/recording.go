@@ -128,3 +128,15 @@ func (c *recording) getTimeBound(header *protocol.Header) time.Duration {
 func (c *recording) listConvicted(header *certifiedHeader) []protocol.MemberID {
 	return c.getVerifier(header).MemberSet.ListIDs(header.Convicted)
 }
+
+// getSite returns the name of the site of member, or "" in a run without sites.
+func (c *recording) getSite(member protocol.MemberID) string {
+	if int(member) >= len(c.run.Sites) {
+		return ""
+	}
+	return c.run.Sites[member]
+}
+
+func (c *recording) findHost(member protocol.MemberID) int {
+	return int(member) % max(c.run.HostCount, 1)
+}

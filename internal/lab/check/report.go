@@ -72,6 +72,7 @@ type Report struct {
 	Promises           []*Result `json:"promises"`
 	Expectations       []*Result `json:"expectations"`
 	Figures            Figures   `json:"figures"`
+	Timeline           Timeline  `json:"timeline"`
 }
 
 // HasViolation reports whether a check failed, an expectation had no data, or no promise had any.

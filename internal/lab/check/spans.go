@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/lab/history"
 )
@@ -57,6 +58,15 @@ func (list spans) overlaps(other span) bool { return slices.ContainsFunc(list, o
 
 func (list spans) covers(other span) bool {
 	return slices.ContainsFunc(list, func(s span) bool { return s.start <= other.start && other.end <= s.end })
+}
+
+// measureOverlap returns how much of other is in list.
+func (list spans) measureOverlap(other span) (duration time.Duration) {
+	for _, s := range list {
+		common := s.intersectSpan(other)
+		duration += max(common.end.Sub(common.start), 0)
+	}
+	return duration
 }
 
 // invertSpans returns the instants that are not in list.

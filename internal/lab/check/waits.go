@@ -39,6 +39,14 @@ func (c *meter) buildDeliveries(member protocol.MemberID) (deliveries []measure.
 	return deliveries
 }
 
+func (c *meter) buildHistory(member protocol.MemberID) measure.History {
+	entry := measure.History{Member: member, Deliveries: c.buildDeliveries(member), ObservedUntil: c.end.GetTime()}
+	for _, excluded := range c.listExclusions(member) {
+		entry.Excluded = append(entry.Excluded, measure.Interval{Start: excluded.start.GetTime(), End: excluded.end.GetTime()})
+	}
+	return entry
+}
+
 // findNextSlotStart returns the start of the slot after the one that holds timeUnixMillis.
 func (c *meter) findNextSlotStart(timeUnixMillis int64) int64 {
 	current := c.terms[0]
@@ -70,10 +78,7 @@ func (c *meter) computeWaits(window span, members []protocol.MemberID) Waits {
 	isCounted, hasBatch := make([]bool, slots.SlotCount), make(map[int]bool)
 	for _, member := range members {
 		absences, exclusions := c.listAbsences(member), c.listExclusions(member)
-		entry := measure.History{Member: member, Deliveries: c.buildDeliveries(member), ObservedUntil: c.end.GetTime()}
-		for _, excluded := range exclusions {
-			entry.Excluded = append(entry.Excluded, measure.Interval{Start: excluded.start.GetTime(), End: excluded.end.GetTime()})
-		}
+		entry := c.buildHistory(member)
 		for _, d := range entry.Deliveries {
 			hasBatch[sort.Search(len(slots.Boundaries), func(index int) bool { return slots.Boundaries[index].After(d.CertifiedTime) })-1] = true
 		}

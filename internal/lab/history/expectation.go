@@ -33,6 +33,8 @@ type Expectation struct {
 	MaxWaitP99Ratio float64  `json:"max_wait_p99_ratio,omitempty"`
 	QuietFrom       Duration `json:"quiet_from,omitempty"`
 	QuietTo         Duration `json:"quiet_to,omitempty"`
+	// MaxFloorRatio limits the p99 wait relative to the p99 of the floor.
+	MaxFloorRatio float64 `json:"max_floor_ratio,omitempty"`
 	// MaxCatchUp limits the time from each heal, restart or resumption in the window until each
 	// member that it made available delivers a certificate of that slot or a later one.
 	MaxCatchUp Duration `json:"max_catch_up,omitempty"`
@@ -94,6 +96,8 @@ func (expectation *Expectation) Validate(runDuration Duration) error {
 	case expectation.MaxWaitP99Ratio != 0 && (expectation.QuietFrom < 0 || expectation.QuietFrom >= expectation.QuietTo || expectation.QuietTo > runDuration):
 		return fmt.Errorf("expectation quiet_from=%s quiet_to=%s, expected a window within the run's duration=%s",
 			expectation.QuietFrom, expectation.QuietTo, runDuration)
+	case expectation.MaxFloorRatio < 0:
+		return fmt.Errorf("expectation max_floor_ratio=%g, expected a positive ratio", expectation.MaxFloorRatio)
 	case slices.Min(shares) < 0 || slices.Max(shares) > 1:
 		return fmt.Errorf("expectation has the minimum shares %v, expected 0 to 1", shares)
 	}

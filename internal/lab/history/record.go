@@ -30,6 +30,13 @@ type Record struct {
 	Usage     *Usage       `json:"usage,omitempty"`
 	Change    *Change      `json:"change,omitempty"`
 
+	// It also writes these, which say where the time goes. The floor's probes write their own.
+	Trace    *Trace    `json:"trace,omitempty"`
+	Activity *Activity `json:"activity,omitempty"`
+	SyncTime *SyncTime `json:"sync_time,omitempty"`
+	Machine  *Machine  `json:"machine,omitempty"`
+	Probe    *Probe    `json:"probe,omitempty"`
+
 	// Honest members write these.
 	Sent     *MemberStatement `json:"sent,omitempty"`
 	Missing  *MemberStatement `json:"missing,omitempty"`
@@ -61,6 +68,10 @@ type Run struct {
 	Shipped []protocol.MemberID `json:"shipped,omitempty"`
 	// Sites holds the name of each member's site by id, or nothing.
 	Sites []string `json:"sites,omitempty"`
+	// HostCount machines run members, and member i is on machine i mod HostCount. It is 0 if that is unknown.
+	HostCount int `json:"host_count,omitempty"`
+	// Probes holds, by id, the index of the floor's probe that stands for each member, or nothing.
+	Probes []int `json:"probes,omitempty"`
 	// Start is the origin of the scenario's timeline. The slots from Start to Start+Duration are measured.
 	Start        Instant       `json:"start"`
 	Duration     Duration      `json:"duration"`
@@ -110,6 +121,9 @@ const (
 	FaultLinkDelay      FaultKind = "link_delay"
 	FaultBandwidthLimit FaultKind = "bandwidth_limit"
 )
+
+// FaultBlockedUDP leaves a member only its TCP links. It excuses nothing.
+const FaultBlockedUDP FaultKind = "blocked_udp"
 
 // FaultSecondProcess is another process with the member's keys, which may halt both.
 const FaultSecondProcess FaultKind = "second_process"

@@ -58,3 +58,10 @@ func AssignRoutedAddresses(memberCount int) (addresses []Addresses) {
 	}
 	return addresses
 }
+
+// splitAddress returns the parts of a valid address.
+func splitAddress(address string) (host string, port int) {
+	host, portText, _ := net.SplitHostPort(address)
+	port, _ = strconv.Atoi(portText)
+	return host, port
+}

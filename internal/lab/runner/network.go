@@ -10,11 +10,34 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// routedNetwork applies a plan's network on one machine. Member i is host i, and the second processes follow.
+// routedProbeCount is the number of probes that the classes of paths share. All pairs exchange datagrams, so more would load the router.
+const routedProbeCount = 12
+
+// routedNetwork applies a plan's network on one machine. Member i is host i. The second processes follow, and then the floor's probes.
 type routedNetwork struct {
 	*wan.Router
 	memberCount int
 	hostMembers []protocol.MemberID
+	// probeMembers holds, for each probe, a member whose paths it has. probes holds the probe of each member. Both are nil in a kernel router.
+	probeMembers []protocol.MemberID
+	probes       []int
+}
+
+func (network *routedNetwork) assignProbes(classes [][]protocol.MemberID) {
+	network.probes = make([]int, network.memberCount)
+	for _, class := range classes {
+		count := min(max(routedProbeCount/len(classes), 1), len(class))
+		for index, id := range class {
+			network.probes[id] = len(network.probeMembers) + index%count
+		}
+		network.probeMembers = append(network.probeMembers, class[:count]...)
+	}
+}
+
+func (network *routedNetwork) findProbeHost(index int) int { return len(network.hostMembers) + index }
+
+func (network *routedNetwork) countHosts() int {
+	return len(network.hostMembers) + len(network.probeMembers)
 }
 
 func startRoutedNetwork(plan *scenario.Plan) (network *routedNetwork, err error) {
@@ -28,7 +51,9 @@ func startRoutedNetwork(plan *scenario.Plan) (network *routedNetwork, err error)
 		}
 	}
 	if plan.NeedsPacketModel() {
-		network.Router, err = wan.StartRouter(wan.NewModel(plan.BuildPaths(network.hostMembers), plan.Bursts, plan.Seed))
+		network.assignProbes(plan.ListPathClasses())
+		paths := plan.BuildPaths(slices.Concat(network.hostMembers, network.probeMembers))
+		network.Router, err = wan.StartRouter(wan.NewModel(paths, plan.Bursts, plan.Seed))
 	} else {
 		network.Router, err = wan.StartKernelRouter(len(network.hostMembers))
 	}
@@ -42,17 +67,21 @@ func (network *routedNetwork) findHost(id protocol.MemberID, isSecondProcess boo
 	return int(id)
 }
 
-// applyFaults leaves one-way partitions to the members, because their links must stay up.
+// applyFaults leaves one-way partitions to the members, because their links must stay up. Of the faults, the probes get only a slow network.
 func (network *routedNetwork) applyFaults(faults []*scenario.Occurrence) error {
-	states := make([]wan.Access, len(network.hostMembers))
+	var healthy wan.Access
+	for _, fault := range faults {
+		if fault.Action == scenario.ActionSlowNetwork {
+			healthy.DelayFactor = cmp.Or(healthy.DelayFactor, 1) * fault.Factor
+		}
+	}
+	states := slices.Repeat([]wan.Access{healthy}, network.countHosts())
 	for host, id := range network.hostMembers {
 		access, ownSide := &states[host], 0
 		for _, fault := range faults {
 			switch {
 			case fault.Action == scenario.ActionPartition && !fault.IsOneWay:
 				access.Side = fault.FindSide(id)
-			case fault.Action == scenario.ActionSlowNetwork:
-				access.DelayFactor = cmp.Or(access.DelayFactor, 1) * fault.Factor
 			case !fault.HasMember(id):
 			case fault.Action == scenario.ActionSecondProcess && host >= network.memberCount:
 				ownSide = fault.Side

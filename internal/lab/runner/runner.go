@@ -267,6 +267,14 @@ func (r *runner) runCluster(ctx context.Context, lastWriteAt time.Time) error {
 		}
 	})
 	r.clients.Go(func() { r.recordUsage(clientContext, false) })
+	r.clients.Go(func() { r.recordActivity(clientContext) })
+	r.clients.Go(func() {
+		if err := r.recordMachine(clientContext); err != nil && clientContext.Err() == nil {
+			r.abort(fmt.Errorf("record the machine's CPU time: %w", err))
+		}
+	})
+	r.startProbes(clientContext)
+	fetchRemainingTraces := r.startTraceCollectors(clientContext)
 	r.startApplications(clientContext)
 	err := r.runTimeline(clientContext, steps)
 	if err == nil {
@@ -277,6 +285,7 @@ func (r *runner) runCluster(ctx context.Context, lastWriteAt time.Time) error {
 	if err != nil {
 		return err
 	}
+	fetchRemainingTraces(ctx)
 	return context.Cause(ctx)
 }
 
@@ -295,6 +304,11 @@ func (r *runner) startMembers(ctx context.Context, active []*scenario.Occurrence
 	}
 	r.active = slices.DeleteFunc(active, func(fault *scenario.Occurrence) bool { return fault.IsExternal })
 	r.recordClocks(ids)
+	for _, fault := range r.active {
+		if fault.Action == scenario.ActionBlockedUDP {
+			r.recordOccurrence(0, fault, true)
+		}
+	}
 	if err := r.publishFaults(); err != nil {
 		return err
 	}
@@ -314,6 +328,7 @@ func (r *runner) recordRun() error {
 	r.history.WriteRecord(history.Record{Run: &history.Run{
 		Name: r.Plan.Name, Seed: r.Plan.Seed, Genesis: genesis, Byzantine: r.Plan.Liars, Shipped: r.assignment.shipped, Sites: r.Plan.Sites,
 		Start: history.NewInstant(r.Start), Duration: history.Duration(r.Plan.Duration), Expectations: r.Plan.Expectations,
+		HostCount: r.HostCount, Probes: r.assignProbes(),
 		HasDefaultLimits: r.Plan.HasDefaultLimits, Exercises: r.Plan.Exercises, RoundTrip: roundTrip, LossShare: lossShare,
 		Entries: r.Plan.Entries,
 	}})

@@ -152,3 +152,20 @@ func (plan *Plan) BuildPaths(hostMembers []protocol.MemberID) [][]wan.Path {
 	}
 	return paths
 }
+
+// ListPathClasses partitions the members into classes, such as the sites, whose members are at the same ends of all routes.
+func (plan *Plan) ListPathClasses() (classes [][]protocol.MemberID) {
+	var signatures [][]bool
+	for id := range protocol.MemberID(plan.MemberCount) {
+		var signature []bool
+		for _, route := range plan.Routes {
+			signature = append(signature, slices.Contains(route.Ends[0], id), slices.Contains(route.Ends[1], id))
+		}
+		index := slices.IndexFunc(signatures, func(known []bool) bool { return slices.Equal(known, signature) })
+		if index < 0 {
+			index, signatures, classes = len(classes), append(signatures, signature), append(classes, nil)
+		}
+		classes[index] = append(classes[index], id)
+	}
+	return classes
+}
