@@ -60,11 +60,13 @@ func (app *application) settleEntries(ctx context.Context) error {
 		options.FromBatch = slices.Min(slices.Collect(maps.Keys(app.ledger.open)))
 	}
 	err := app.client.Watch(ctx, options, func(event client.Event) error {
-		if err := app.handleSeal(event.Seal); err != nil {
-			return err
+		for _, seal := range append([]*document.Seal{event.Seal}, event.EarlySeals...) {
+			if err := app.handleSeal(seal); err != nil {
+				return err
+			}
 		}
-		if err := app.handleSeal(event.EarlySeal); err != nil || event.Certificate == nil || event.Certificate.Leader != app.member {
-			return err
+		if event.Certificate == nil || event.Certificate.Leader != app.member {
+			return nil
 		}
 		return app.leadBatch(ctx, event.Certificate)
 	})

@@ -222,3 +222,21 @@ test('a watch derives both seals of a header of version 2', async (context) => {
   }
   assert.deepEqual(actual, ['seal-beside-early', 'seal-early'].map(parseVersion2Sample));
 });
+
+test('a watch derives the ordered seals of version 3, and none from the header that raises the seal lag', async (context) => {
+  const parseSample = (name: string) => JSON.parse(readFileSync(join(SAMPLE_DIRECTORY, '../../version-3', `${name}.json`), 'utf8'));
+  const watchOnce = async (name: string) => {
+    const serveCertificate = serveDocument(parseSample(name));
+    const url = await startNode(context, (request, response) => {
+      if (request.url?.startsWith('/v1/handovers')) response.end(JSON.stringify(parseSample('handovers')));
+      else serveCertificate(request, response);
+    });
+    for await (const event of new Client(stores.genesis, [url]).watchBatches()) return event;
+    return assert.fail('the watch ended without an event');
+  };
+  const { seal, earlySeal, earlySeals } = await watchOnce('certificate-early-seals');
+  const expected = parseSample('seal-early-distance-2');
+  assert.deepEqual([seal?.batch, earlySeal, earlySeals], [49, expected, [expected]]);
+  const raising = await watchOnce('certificate-raised-lag');
+  assert.deepEqual([raising.seal, raising.earlySeals], [undefined, []]);
+});

@@ -28,7 +28,7 @@ function simulateNetwork(context: TestContext, pool: NodePool, downtimeMillis: n
   context.mock.method(pool, 'verifyEvent', async (content: Uint8Array) => {
     const batch = Number(Buffer.from(content).toString());
     const links = { round: BigInt(batch), parentRound: BigInt(batch - 1), hash: Uint8Array.of(batch), parentHash: Uint8Array.of(batch - 1) };
-    return { document: { batch }, header: { ...links, batch: BigInt(batch), time: BigInt(batch * PERIOD_MILLIS), memberSetHash: store.sets[0]?.hash } };
+    return { document: { batch }, header: { ...links, version: 1, earlySeals: [], batch: BigInt(batch), time: BigInt(batch * PERIOD_MILLIS), memberSetHash: store.sets[0]?.hash } };
   });
   context.mock.method(globalThis, 'fetch', async (url: string, { signal }: RequestInit) => {
     const [isOwn, nextBatch] = [url.startsWith(OWN_URL), Number(new URL(url).searchParams.get('from_batch'))];
@@ -111,7 +111,7 @@ test('a lying node cannot start a watch at an old batch', async (context) => {
   context.mock.method(globalThis, 'fetch', async (url: string) => new Response(`event: certificate\ndata: ${url.startsWith(OWN_URL) ? 1 : 199}\n\n`));
   context.mock.method(pool, 'fetchLatestBatch', async ({ remote }: NodeSession, query: string) => buildCertificate(remote === pool.nodes[2] && query === '?allow_stale=true' ? 200 : 1));
   context.mock.method(pool, 'verifyEvent', async (content: Uint8Array) => ({
-    document: buildCertificate(Number(Buffer.from(content).toString())), header: { round: 1n, parentRound: 0n, time: 0n, memberSetHash: store.sets[0]?.hash },
+    document: buildCertificate(Number(Buffer.from(content).toString())), header: { round: 1n, parentRound: 0n, time: 0n, version: 1, earlySeals: [], memberSetHash: store.sets[0]?.hash },
   }));
   for await (const { certificate } of watchBatches(pool, {})) {
     assert.equal(certificate.batch, 199);

@@ -152,11 +152,45 @@ func (c *Convictions) ChooseConvictions() (convicted protocol.Bitmap, proofs []p
 	if len(accused) > 0 && c.proposedBatch == c.member.Child.Batch && c.member.Random.IntN(convictingRetryOdds) != 0 {
 		return convicted, nil
 	}
-	for _, peer := range accused[:min(len(accused), wire.MaxNewConvictionCount)] {
-		convicted.Add(peer.Index)
-		proofs = append(proofs, *c.proofs[peer.ID].evidence)
+	for len(accused) > 0 && len(proofs) < wire.MaxNewConvictionCount {
+		proof, covered := c.selectProof(accused)
+		for _, peer := range covered {
+			convicted.Add(peer.Index)
+		}
+		proofs = append(proofs, *proof)
+		accused = slices.DeleteFunc(accused, func(peer *local.Peer) bool { return convicted.Contains(peer.Index) })
 	}
 	return convicted, proofs
+}
+
+// selectProof returns a proof against at least one of accused, and those of accused that the next header convicts on it.
+// Before format version 3 that is only the first. From then on it is every one that the proof with the most of them names.
+func (c *Convictions) selectProof(accused []*local.Peer) (selected *protocol.Evidence, covered []*local.Peer) {
+	selected, covered = c.proofs[accused[0].ID].evidence, []*local.Peer{accused[0]}
+	if c.member.Child.Format < protocol.FormatV3 {
+		return selected, covered
+	}
+	isCompared := make(map[*protocol.Evidence]bool)
+	for _, candidate := range accused {
+		proof := c.proofs[candidate.ID].evidence
+		if isCompared[proof] {
+			continue
+		}
+		isCompared[proof] = true
+		named := proof.ComputeAccused()
+		if named.CountMembers() <= len(covered) {
+			continue
+		}
+		set := c.findCurrentVerifier(proof).MemberSet
+		proved := local.FilterPeers(accused, func(peer *local.Peer) bool {
+			index, isMember := set.FindIndex(peer.ID)
+			return isMember && named.Contains(index) && !c.isPardoned(peer.ID, proof)
+		})
+		if len(proved) > len(covered) {
+			selected, covered = proof, proved
+		}
+	}
+	return selected, covered
 }
 
 // offerProofs follows a tip that left a conviction out. It offers as many further proofs as one header can use.

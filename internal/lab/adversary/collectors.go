@@ -50,9 +50,15 @@ func alterUnsignedParts(l *Liar, p packet, forwarded *wire.ForwardedProposal) ([
 	proposal := &altered.Proposal
 	switch round := proposal.Statement.Round; l.drawIndex("unsigned part", round, 4) {
 	case 0:
-		proposal.SealSignature, proposal.EarlySealProofs[0].Signature, proposal.Evidence = nil, nil, nil
+		proposal.SealSignature, proposal.Evidence = nil, nil
+		for index := range proposal.EarlySealProofs {
+			proposal.EarlySealProofs[index].Signature = nil
+		}
 	case 1:
-		proposal.SealSignature, proposal.EarlySealProofs[0].Signature = new(protocol.Signature), new(protocol.Signature)
+		proposal.SealSignature = new(protocol.Signature)
+		for index := range proposal.EarlySealProofs {
+			proposal.EarlySealProofs[index].Signature = new(protocol.Signature)
+		}
 	case 2:
 		proposal.StampPath = new(protocol.NewStampsTree([]protocol.Hash{{1}, {2}}).BuildPath(0))
 	default:

@@ -2,7 +2,7 @@ package adversary
 
 import "laketon.example/laketon/internal/protocol"
 
-// listParentSealBehaviours returns the behaviours that need format version 2. [All] does not select them.
+// listParentSealBehaviours returns the behaviours that need format version 2 or 3. [All] does not select them.
 func listParentSealBehaviours() []entry {
 	return []entry{
 		{"forged_parent_seal", groupCoordinator, covert, editFunc(forgeParentSeal)},
@@ -15,36 +15,75 @@ func listParentSealBehaviours() []entry {
 // ListParentSealBehaviours returns the names of the behaviours that attack early seals.
 func ListParentSealBehaviours() []string { return listNames(listParentSealBehaviours()) }
 
-// forgeParentSeal keeps the signature of the leader's digest, or sends none.
-func forgeParentSeal(l *Liar, d draft) bool {
-	if d.header.EarlySeals[0] = new(protocol.Hash); l.drawIndex("parent seal", d.header.Round, 2) == 0 {
-		d.proposal.EarlySealProofs[0].Signature = nil
+// drawEarlySealIndex returns an index of the early seals that the encoding of d.header has, or 0.
+func (d draft) drawEarlySealIndex(l *Liar) int {
+	return l.drawIndex("early seal", d.header.Round, max(1, d.header.CountEarlySealFields()))
+}
+
+// findAncestor returns the header that is distance before d.header, or nil.
+func (d draft) findAncestor(l *Liar, distance int) *protocol.Header {
+	ancestor := d.parent
+	for ; distance > 1 && ancestor != nil; distance-- {
+		ancestor = l.view.findHeader(ancestor.ParentHash)
 	}
-	return d.header.Format != protocol.FormatV1
+	return ancestor
+}
+
+// signAsLyingLeader returns a signature of digest for the batch that is distance before d.header, or nil unless a liar led that.
+func (d draft) signAsLyingLeader(l *Liar, distance int, digest protocol.Hash) *protocol.Signature {
+	sealed := d.findAncestor(l, distance)
+	if sealed == nil || sealed.Batch == 0 || !l.view.isLiar(sealed.Leader) {
+		return nil
+	}
+	return new(l.view.signIdentity(sealed.Leader, sealed.BuildSealStatement(digest)))
+}
+
+// forgeParentSeal keeps the signature of the leader's digest, or sends none. In version 3 it may claim that the parent has the seal.
+func forgeParentSeal(l *Liar, d draft) bool {
+	index := d.drawEarlySealIndex(l)
+	d.header.EarlySeals[index] = new(protocol.Hash)
+	if l.drawIndex("parent seal", d.header.Round, 2) == 0 {
+		d.proposal.EarlySealProofs[index].Signature = nil
+	}
+	if d.header.Format >= protocol.FormatV3 && l.drawIndex("repetition mark", d.header.Round, 2) == 0 {
+		d.header.RepeatedSeals |= 1 << index
+	}
+	return d.header.CountEarlySealFields() > 0
 }
 
 func omitParentSeal(_ *Liar, d draft) bool {
-	hasSeal := d.header.EarlySeals[0] != nil
-	d.header.EarlySeals[0], d.proposal.EarlySealProofs[0].Signature, d.proposal.EarlySealProofs[0].Availability = nil, nil, nil
-	return hasSeal
+	proposed := d.header.EarlySeals
+	d.header.EarlySeals = d.child.EarlySeals
+	clear(d.proposal.EarlySealProofs[:])
+	for index, digest := range proposed {
+		if digest != nil && d.header.EarlySeals[index] == nil {
+			return true
+		}
+	}
+	return false
 }
 
-// substituteParentSeal records a digest that a lying leader has shown to nobody, also with a seal lag that forbids parent_seal.
+// substituteParentSeal records a digest that a lying leader has shown to nobody, also with a seal lag that forbids early seals.
 func substituteParentSeal(l *Liar, d draft) bool {
-	if d.header.Format == protocol.FormatV1 || d.parent.Batch == 0 || !l.view.isLiar(d.parent.Leader) {
+	index, digest := d.drawEarlySealIndex(l), protocol.Hash{0xff}
+	signature := d.signAsLyingLeader(l, index+1, digest)
+	if d.header.CountEarlySealFields() == 0 || signature == nil {
 		return false
 	}
-	statement := d.parent.BuildSealStatement(protocol.Hash{0xff})
-	d.header.EarlySeals[0], d.proposal.EarlySealProofs[0].Signature = &statement.Digest, new(l.view.signIdentity(d.parent.Leader, statement))
+	d.header.EarlySeals[index], d.proposal.EarlySealProofs[index].Signature = &digest, signature
 	return true
 }
 
-// contradictParentSeal replaces a final seal with a lower one of its lying leader, or else with void.
+// contradictParentSeal replaces a final outcome with a lower seal of its lying leader, or else with none.
 func contradictParentSeal(l *Liar, d draft) bool {
-	d.header.SealDigest = nil
-	if sealed := l.view.findHeader(d.parent.ParentHash); sealed != nil && l.view.isLiar(sealed.Leader) {
-		statement := sealed.BuildSealStatement(protocol.Hash{})
-		d.header.SealDigest, d.proposal.SealSignature = &statement.Digest, new(l.view.signIdentity(sealed.Leader, statement))
+	distance, isFinal := int(l.view.verifier.MemberSet.Parameters.SealLag), d.child.HasInheritedOutcome()
+	digest, signature := &d.header.SealDigest, &d.proposal.SealSignature
+	if index := d.drawEarlySealIndex(l); d.child.EarlySeals[index] != nil {
+		distance, isFinal, digest, signature = index+1, true, &d.header.EarlySeals[index], &d.proposal.EarlySealProofs[index].Signature
 	}
-	return d.parent.EarlySeals[0] != nil
+	*digest = nil
+	if lower := d.signAsLyingLeader(l, distance, protocol.Hash{}); lower != nil {
+		*digest, *signature = new(protocol.Hash), lower
+	}
+	return isFinal
 }

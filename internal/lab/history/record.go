@@ -175,9 +175,14 @@ func (change *Change) MergeParameters(current protocol.Parameters) protocol.Para
 	current.PeriodMillis = cmp.Or(change.Parameters.PeriodMillis, current.PeriodMillis)
 	current.MaxTimeErrorMillis = cmp.Or(change.Parameters.MaxTimeErrorMillis, current.MaxTimeErrorMillis)
 	current.EpochLength = cmp.Or(change.Parameters.EpochLength, current.EpochLength)
-	if change.Parameters.Format > current.Format {
-		return current.UpgradeFormat(cmp.Or(change.Parameters.MaxRoundTripMillis, protocol.DefaultMaxRoundTripMillis))
+	previousFormat, format := current.Format, change.Parameters.Format
+	if previousFormat == protocol.FormatV1 && format > previousFormat {
+		current = current.UpgradeFormat(cmp.Or(change.Parameters.MaxRoundTripMillis, protocol.DefaultMaxRoundTripMillis))
 	}
+	if max(previousFormat, format) >= protocol.FormatV3 && (format > previousFormat || change.Parameters.PeriodMillis != 0) {
+		current = current.UpgradeToVersion3(current.SealLag)
+	}
+	current.SealLag = cmp.Or(change.Parameters.SealLag, current.SealLag)
 	return current
 }
 

@@ -104,7 +104,7 @@ func (o *oracle) recordDelivery(p *process, from protocol.MemberID, message *wir
 
 // listInputs returns what has reached p for batch, with the ticket and seal that it cites.
 func (o *oracle) listInputs(p *process, batch uint64, ticket *protocol.TicketClaim, seal *protocol.SealClaim) takenAnchor {
-	isDue := func(seal *wire.Seal) bool { return seal.Batch+uint64(o.verifier.MemberSet.Parameters.SealLag) == batch }
+	isDue := func(seal *wire.Seal) bool { return seal.Batch+o.getSealLag(batch) == batch }
 	taken := takenAnchor{member: p.id, hasSeal: seal != nil || slices.ContainsFunc(p.observed.seals, isDue)}
 	if ticket != nil {
 		taken.tickets = append(taken.tickets, *ticket)
@@ -172,7 +172,7 @@ func (o *oracle) checkHeader(proposed *proposedHeader, vote protocol.Statement) 
 	expected.SeedMix = o.verifier.ComputeSeedMix(expected, ticket)
 	expected.TimeUnixMillis, expected.Leader, expected.TicketProof = header.TimeUnixMillis, header.Leader, header.TicketProof
 	expected.AnchorsRoot, expected.StampsRoot, expected.Convicted, expected.SealDigest = header.AnchorsRoot, header.StampsRoot, header.Convicted, header.SealDigest
-	expected.EarlySeals[0] = header.EarlySeals[0]
+	expected.EarlySeals, expected.LeadMillis = header.EarlySeals, header.LeadMillis
 	if expected.NextMemberSetHash == expected.MemberSetHash && header.NextMemberSetHash != expected.MemberSetHash && header.MemberSetHash == expected.MemberSetHash {
 		o.checkNextSet(header)
 		expected.NextMemberSetHash = header.NextMemberSetHash
@@ -184,8 +184,7 @@ func (o *oracle) checkHeader(proposed *proposedHeader, vote protocol.Statement) 
 	o.checkTime(proposed, parent.header)
 	o.checkElection(header, parent.header, ticket)
 	o.checkLowestTicket(header, inherited, ticket)
-	o.checkParentSeal(header, parent.header)
-	o.checkSeal(header)
+	o.checkSeals(header, parent.header)
 	o.checkConvictions(header, inherited)
 }
 
@@ -221,51 +220,16 @@ func (o *oracle) checkElection(header, parent *protocol.Header, winner protocol.
 	}
 }
 
-func (o *oracle) checkSeal(header *protocol.Header) {
-	if header.SealDigest == nil {
-		if o.isBlockingSet(header, func(anchor takenAnchor) bool { return anchor.hasSeal }) {
-			o.reportViolation(PropertySeal, "batch=%d voids a timely seal", header.Batch)
-		}
-		return
-	}
-	o.simulation.counts["recorded seal"]++
-	lag := uint64(o.verifier.MemberSet.Parameters.SealLag)
-	if header.Batch <= lag {
-		o.reportViolation(PropertySeal, "batch=%d records a seal, expected none up to sealLag=%d", header.Batch, lag)
-	} else {
-		o.checkSealedDigest(o.chain[header.Batch-lag].header, *header.SealDigest)
-	}
-}
-
-// checkParentSeal checks that header keeps the outcome that parent made final, and may make the parent's own final.
-func (o *oracle) checkParentSeal(header, parent *protocol.Header) {
-	if final := parent.EarlySeals[0]; final != nil && (header.SealDigest == nil || *header.SealDigest != *final) {
-		o.reportViolation(PropertySeal, "batch=%d records digest=%v, expected %s, which is already final", header.Batch, header.SealDigest, final)
-	}
-	if header.EarlySeals[0] == nil {
-		return
-	}
-	o.simulation.counts["early seal"]++
-	if lag := o.verifier.MemberSet.Parameters.SealLag; lag != 2 || parent.Batch == 0 {
-		o.reportViolation(PropertySeal, "batch=%d has a parent_seal with sealLag=%d, expected a batch above 1 and a lag of 2", header.Batch, lag)
-	}
-	o.checkSealedDigest(parent, *header.EarlySeals[0])
-}
-
-func (o *oracle) checkSealedDigest(sealed *protocol.Header, digest protocol.Hash) {
-	if o.simulation.members[sealed.Leader].isHonest() && !o.seals[sealed.BuildSealStatement(digest)] {
-		o.reportViolation(PropertySeal, "batch=%d is recorded with digest=%s, which leader=%d did not seal", sealed.Batch, digest, sealed.Leader)
-	} else {
-		o.checkAvailability(sealed, digest)
-	}
-}
-
 func (o *oracle) checkConvictions(header *protocol.Header, inherited protocol.Bitmap) {
 	if header.Convicted.GetSize() != inherited.GetSize() || inherited.Subtract(header.Convicted).CountMembers() > 0 {
 		o.reportViolation(PropertyConviction, "batch=%d drops a conviction of its parent", header.Batch)
 		return
 	}
-	for _, id := range o.verifiers[header.MemberSetHash].MemberSet.ListIDs(header.Convicted.Subtract(inherited)) {
+	added := o.verifiers[header.MemberSetHash].MemberSet.ListIDs(header.Convicted.Subtract(inherited))
+	if len(added) > 2 && header.Format < protocol.FormatV3 {
+		o.reportViolation(PropertyConviction, "batch=%d adds convictionCount=%d, expected at most 2 before version 3", header.Batch, len(added))
+	}
+	for _, id := range added {
 		o.simulation.counts["conviction"]++
 		if m := o.simulation.members[id]; m.isHonest() && !m.isAtRisk {
 			o.reportViolation(PropertyConviction, "batch=%d convicts honest member=%d", header.Batch, m.id)

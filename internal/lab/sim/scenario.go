@@ -39,6 +39,8 @@ type Scenario struct {
 	MeanChangeInterval time.Duration
 	// MeanAmendmentInterval, if set, is the time between random reinstatements and changes of the period.
 	MeanAmendmentInterval time.Duration
+	// MeanUpgradeInterval, if set, is the time between random changes to format version 3 and to a higher seal lag.
+	MeanUpgradeInterval time.Duration
 	// HasMoveAcrossHandover moves one member to another machine and back, around a replacement.
 	HasMoveAcrossHandover bool
 	// IsRealCryptography selects BLS, Ed25519 and ECVRF instead of the model.
@@ -112,6 +114,7 @@ var isPipelinedByDefault bool
 // setPeriod sets the period of parameters, and shortens a lead that is too long for it.
 func setPeriod(parameters *protocol.Parameters, periodMillis uint32) {
 	parameters.PeriodMillis, parameters.RoundLeadMillis = periodMillis, min(parameters.RoundLeadMillis, periodMillis*4/5)
+	parameters.MaxRoundLeadMillis = min(parameters.MaxRoundLeadMillis, periodMillis*9/5)
 }
 
 // NewHealthyScenario returns a LAN cluster with default parameters and no fault.

@@ -52,12 +52,14 @@ type selection struct {
 	hasMemberChanges   bool
 	isCombined         bool
 	hasMove            bool
+	isVersion3         bool
 }
 
 func (selected selection) formatFlags() []string {
 	return []string{
 		fmt.Sprintf("-members=%d", selected.memberCount), fmt.Sprintf("-real=%t", selected.isReal),
 		"-behaviours=" + selected.behaviours, "-faults=" + selected.faults, fmt.Sprintf("-pipelined=%t", isPipelinedByDefault),
+		fmt.Sprintf("-format-version=%d", *paceVersion),
 	}
 }
 
@@ -81,6 +83,9 @@ func (selected selection) generateScenario(seed uint64) Scenario {
 		scenario.HasMemberChanges, scenario.AreProofsShared, scenario.ApplicantCount = true, false, 3
 		scenario.Parameters.EpochLength = min(scenario.Parameters.EpochLength, 8)
 		scenario.MeanChangeInterval = time.Duration(1+seed%4) * 400 * time.Millisecond
+	}
+	if selected.isVersion3 || *paceVersion == 3 {
+		scenario.DrawVersion3()
 	}
 	return scenario
 }

@@ -145,6 +145,7 @@ func (s *Simulation) generateKeys() (keys []signer.Keys) {
 func (s *Simulation) Run() (Result, error) {
 	faultInjector{s}.scheduleFault()
 	s.scheduleMemberChanges()
+	s.scheduleUpgrades()
 	s.scheduleAmendments()
 	s.scheduleMove()
 	s.monitorStalls(stallMonitor{})
