@@ -40,15 +40,15 @@ func (p *Pacemaker) getDeadlineTimeout(phaseCount int) (timeout, extension time.
 	if m.IsLocalNetwork {
 		return timeout, extension
 	}
-	// The tail includes the stalls that make timers late. Only an overload, which also makes batches late, needs both.
-	isCongested := m.Head.Header.Batch < m.Latencies.CongestionEndBatch
-	if phaseCount < skipPhaseCount && m.GetAttempt() <= promptAttemptCount && !isCongested {
-		extension = 0
-	}
 	timeout = max(timeout, min(p.commitPhases.longest, m.ScalePeriod(maxRememberedPhase)))
-	if len(m.FindJustification().Repeatable) > 0 {
-		// The timeout of the prepared round was too short, or its commit certificate would have arrived.
+	isCongested := m.Head.Header.Batch < m.Latencies.CongestionEndBatch
+	switch {
+	case len(m.FindJustification().Repeatable) > 0:
+		// The timeout of the prepared round was too short. Late timers also extend the commit wait, for which the repeat's votes wait.
 		timeout = max(timeout, min(2*timeout, m.ScalePeriod(maxRepeatTimeout)))
+	case phaseCount < skipPhaseCount && m.GetAttempt() <= promptAttemptCount && !isCongested:
+		// The tail includes the stalls that make timers late. Only an overload, which also makes batches late, needs both.
+		extension = 0
 	}
 	return timeout, extension
 }

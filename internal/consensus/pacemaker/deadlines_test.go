@@ -20,6 +20,16 @@ func (f *fixture) commitBatches(batchCount int, quorumLatency time.Duration) {
 	}
 }
 
+// timerExtension is the timeout extension after addLateTimers.
+const timerExtension = 100 * time.Millisecond
+
+func (f *fixture) addLateTimers() {
+	for range 2 {
+		f.member.Latencies.Timer.DueAt = f.member.Now.Monotonic - 50*time.Millisecond
+		f.member.SampleLateness()
+	}
+}
+
 func TestDeadlinesCoverLongestRecentCommitPhase(t *testing.T) {
 	const historyLength = 128
 	for name, test := range map[string]struct {
@@ -71,11 +81,8 @@ func TestLateTimersDelayComplaintsOnlyUnderCongestionOrFromFourthAttempt(t *test
 			f := newFixture()
 			f.member.IsLocalNetwork = false
 			test.setUp(f)
-			for range 2 {
-				f.member.Latencies.Timer.DueAt = f.member.Now.Monotonic - 50*time.Millisecond
-				f.member.SampleLateness()
-			}
-			const extendedPhase = phase + 100*time.Millisecond
+			f.addLateTimers()
+			const extendedPhase = phase + timerExtension
 			expected := timeline{2 * phase, 2 * phase, 5 * extendedPhase}
 			if test.isExtended {
 				expected.request, expected.complaint = 2*extendedPhase, 2*extendedPhase
@@ -83,6 +90,15 @@ func TestLateTimersDelayComplaintsOnlyUnderCongestionOrFromFourthAttempt(t *test
 			require.Equal(t, expected, f.runFor(3*time.Second))
 		})
 	}
+}
+
+// The commit wait of a member with late timers is longer, and a bare quorum needs its vote for the repeat.
+func TestLateTimersDelayComplaintOfRepeat(t *testing.T) {
+	f := newFixture()
+	f.member.IsLocalNetwork = false
+	f.skipPreparedRound()
+	f.addLateTimers()
+	require.Equal(t, 2*(2*phase+timerExtension), f.runFor(3*time.Second).complaint)
 }
 
 func TestSilentCoordinatorIsSkippedAtOnce(t *testing.T) {
