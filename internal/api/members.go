@@ -52,6 +52,8 @@ func (server *Server) AddMembershipRoutes(view Membership) {
 				return parse(data)
 			})
 			if err == nil {
+				// For a rotation of its own member, the node may have to decrypt its key file.
+				server.extendWriteDeadline(response, document.MaxWait)
 				err = view.SubmitRequests(requests)
 			}
 			if err != nil {

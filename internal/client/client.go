@@ -37,7 +37,7 @@ type Client struct {
 	// *http.Transport without HTTP2.SendPingTimeout, the client uses a copy that detects dead connections.
 	HTTPClient *http.Client
 	// RequestTimeout limits how long one call waits for one node, over all its requests. 0, the default, means 5 s,
-	// or more if the current period is so long that a time request can take more than 3 s.
+	// or more if the current period is so long that a time request can take more than 3 s. SubmitRotation has at least 30 s by default.
 	// A node holds a time or stamp request beyond its default only if this is set or the call's context has a deadline.
 	RequestTimeout time.Duration
 	// Token is the bearer token of the first node. Only SealBatch, SubmitChange and SubmitRotation need it.

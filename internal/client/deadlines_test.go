@@ -247,3 +247,17 @@ func TestFullHandoverPageRenewsProbe(t *testing.T) {
 		assert.NoError(t, err)
 	})
 }
+
+func TestRotationWaitsForNodeThatDecryptsItsKeyFile(t *testing.T) {
+	transport := func(request *http.Request) (int, []byte) { return answerAfter(request, time.Hour, nil) }
+	for requestTimeout, expected := range map[time.Duration]time.Duration{0: 30 * time.Second, time.Second: time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			network := testnet.New(4, 1, protocol.GetDefaultParameters())
+			nodeClient, startedAt := newMemoryClient(t, network, transport, "slow.invalid"), time.Now()
+			nodeClient.Token, nodeClient.AllowsCleartextToken, nodeClient.RequestTimeout = "token", true, requestTimeout
+			_, err := nodeClient.SubmitRotation(t.Context(), &protocol.Rotation{})
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			assert.Equal(t, expected, time.Since(startedAt))
+		})
+	}
+}

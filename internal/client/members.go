@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -103,20 +105,22 @@ func parseMembership(_ *protocol.TrustStore, data []byte) (*document.Membership,
 
 // SubmitChange hands change to the first of the client's nodes. It takes effect at a later handover.
 func (client *Client) SubmitChange(ctx context.Context, change *protocol.ApprovedChange) (*document.Membership, error) {
-	return client.submitRequest(ctx, "/v1/members/changes", document.NewChange(change))
+	return client.submitRequest(ctx, "/v1/members/changes", document.NewChange(change), client.RequestTimeout)
 }
 
 // SubmitRotation is like SubmitChange for a rotation.
 func (client *Client) SubmitRotation(ctx context.Context, rotation *protocol.Rotation) (*document.Membership, error) {
-	return client.submitRequest(ctx, "/v1/members/rotations", document.NewRotation(rotation))
+	timeout := cmp.Or(client.RequestTimeout, max(minRotationTimeout, client.getRequestTimeout()))
+	return client.submitRequest(ctx, "/v1/members/rotations", document.NewRotation(rotation), timeout)
 }
 
-func (client *Client) submitRequest(ctx context.Context, path string, request any) (*document.Membership, error) {
+func (client *Client) submitRequest(ctx context.Context, path string, request any, timeout time.Duration) (*document.Membership, error) {
 	nodeURL, err := client.getTokenNodeURL()
 	if err != nil {
 		return nil, err
 	}
 	call := apiCall{method: http.MethodPost, url: nodeURL + path, token: client.Token, body: document.Encode(request), maxResponseSize: document.MaxSize}
+	call.timeout = timeout
 	report, err := exchangeDocument(ctx, client, call, parseMembership)
 	if err != nil {
 		return nil, client.wrapNodeError(0, err)

@@ -12,6 +12,10 @@ import (
 // maxProbeTimeout is the last part of a default timeout, in which the client asks for handovers.
 const maxProbeTimeout = 2 * time.Second
 
+// minRotationTimeout is the least default timeout of a rotation. Before it answers, a node decrypts its rotated key file,
+// which takes a second of CPU time and 256 MiB, and several times that long on a busy machine.
+const minRotationTimeout = 30 * time.Second
+
 // minTimerDelay avoids creating an expired timer. In Go 1.26, those of one synctest bubble share a race context, and running two at once crashes the race detector.
 const minTimerDelay = time.Nanosecond
 
