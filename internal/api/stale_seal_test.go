@@ -17,6 +17,7 @@ import (
 
 func TestStaleNodeDoesNotCallRepeatedSealOpen(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	node := apitest.StartNode(t, network, api.Limits{})
 	node.SignSeal = signFirstSeal
 	node.PublishCertificates(chain[0])

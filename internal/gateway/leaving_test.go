@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,19 @@ func (f *firm) listDroppedEntries() (dropped []document.PostedEntry) {
 			return dropped
 		}
 	}
+}
+
+// countSignedRuns returns the number of batches for which the firm has signed a run, once every gateway is idle.
+func (f *firm) countSignedRuns() (runCount int) {
+	synctest.Wait()
+	f.chain.mutex.Lock()
+	defer f.chain.mutex.Unlock()
+	for key := range f.chain.signed {
+		if key.member == f.member && key.kind == protocol.GatewayRun {
+			runCount++
+		}
+	}
+	return runCount
 }
 
 func TestEachEntryOfLeavingFirmIsFinalOrListedAsDropped(t *testing.T) {
@@ -96,11 +110,15 @@ func TestFirmRemovedWhileDownLearnsOutcomeOfEachEntry(t *testing.T) {
 		c.startAndWait(c.firms...)
 		require.Empty(c, leaver.postNewEntries(1, 1))
 		c.waitUntil("the first entry is final", func() bool { return leaver.getStatus().PendingCount == 0 })
+		runCount := leaver.countSignedRuns()
 		require.Empty(c, leaver.postNewEntries(1, 1))
-		time.Sleep(period)
+		c.waitUntil("the second entry is sent", func() bool { return leaver.countSignedRuns() > runCount })
+		// Without a further certificate, the gateway cannot send the third entry. It stops before it receives the second in a batch.
+		leaver.nodeDelay.Store(int64(time.Hour))
 		require.Empty(c, leaver.postNewEntries(1, 1))
 		require.Equal(c, 2, leaver.getStatus().PendingCount)
 		leaver.stopGateway()
+		leaver.nodeDelay.Store(0)
 		time.Sleep((handoverBatch + 70) * period)
 		require.Equal(c, listKeys(leaver.acknowledged[:2]), c.firms[0].listFinalKeys(leaver.member))
 

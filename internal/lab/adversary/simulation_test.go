@@ -1,6 +1,8 @@
 package adversary_test
 
 import (
+	"maps"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,13 +56,19 @@ func TestMixMasksNoBehaviour(t *testing.T) {
 	for _, name := range adversary.ListBehaviours() {
 		missing[name] = true
 	}
-	for seed := uint64(1); len(missing) > 0 && seed <= maxSeedCount; seed++ {
-		result, err := sim.New(buildScenario(seed, adversary.All)).Run()
-		require.NoError(t, err, "seed=%d", seed)
-		for name := range missing {
-			if result.Counts["behaviour "+name] > 0 {
-				delete(missing, name)
-			}
+	// The seeds run in groups of a fixed size, so the core count does not decide which of them run.
+	const groupSize = 10
+	for firstSeed := uint64(1); len(missing) > 0 && firstSeed <= maxSeedCount; firstSeed += groupSize {
+		var runs sync.WaitGroup
+		var results [groupSize]sim.Result
+		var failures [groupSize]error
+		for index := range uint64(groupSize) {
+			runs.Go(func() { results[index], failures[index] = sim.New(buildScenario(firstSeed+index, adversary.All)).Run() })
+		}
+		runs.Wait()
+		for index, result := range results {
+			require.NoError(t, failures[index], "seed=%d", firstSeed+uint64(index))
+			maps.DeleteFunc(missing, func(name string, _ bool) bool { return result.Counts["behaviour "+name] > 0 })
 		}
 	}
 	require.Empty(t, missing)

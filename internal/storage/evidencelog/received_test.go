@@ -1,6 +1,7 @@
 package evidencelog
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -47,8 +48,13 @@ func TestTornEntryLosesOnlyItself(t *testing.T) {
 	require.NoError(t, err)
 	content = content[:first.fileSize]
 	for size := len(content) / 2; size < len(content); size++ {
-		require.NoError(t, os.WriteFile(first.file.Name(), append(content[:size:size], make([]byte, size%2*300)...), 0o600))
-		require.Equal(t, []Received{expected[0], expected[2]}, readReceived(t, directory), "size=%d", size)
+		torn, surviving := append(content[:size:size], make([]byte, size%2*300)...), []Received{expected[0], expected[2]}
+		// The checksum has a random key. If it ends in zeros, the padding restores the entry.
+		if bytes.HasPrefix(torn, content) {
+			surviving = expected
+		}
+		require.NoError(t, os.WriteFile(first.file.Name(), torn, 0o600))
+		require.Equal(t, surviving, readReceived(t, directory), "size=%d", size)
 	}
 }
 
