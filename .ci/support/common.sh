@@ -35,6 +35,15 @@ install_commands() {
   exec {lock}<&-
 }
 
+# install_go_tool COMMAND PACKAGE VERSION puts that version of COMMAND on PATH, and builds it if the user's cache lacks it.
+install_go_tool() {
+  local directory=${XDG_CACHE_HOME:-$HOME/.cache}/laketon/$1-$3
+  mkdir -p "$directory"
+  # shellcheck disable=SC2016
+  GOBIN=$directory flock "$directory" bash -c '[[ -x $GOBIN/$1 ]] || go install "$2"' bash "$1" "$2@v$3"
+  export PATH=$directory:$PATH
+}
+
 # create_work_directory sets work_directory, and a directory for restart markers. On exit, the shell's background jobs are stopped and both are removed.
 create_work_directory() {
   work_directory=$(mktemp -d)
