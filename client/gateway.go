@@ -27,7 +27,7 @@ func (g *Gateway) WaitForNextBatch(ctx context.Context) (uint64, error) {
 }
 
 // PostEntries returns the position of each entry once all are final, which takes about a second. It repeats the request, which
-// the keys make idempotent, while the gateway is unreachable or refuses temporarily and ctx lasts.
+// the keys make idempotent, while the gateway is unreachable or refuses temporarily and ctx lasts. For a flow of entries, use a [Producer].
 func (g *Gateway) PostEntries(ctx context.Context, request document.EntriesRequest) ([]document.EntryState, error) {
 	return (*client.Gateway)(g).PostEntries(ctx, request)
 }

@@ -97,15 +97,27 @@ func TestGoExamplesSealBatch(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
-func settleThroughGateway(ctx context.Context, nodes *client.Client, gatewayURL, token string, payment []byte, settleEntries func(uint64, []document.StreamEntry) error) error {
+func settleThroughGateway(
+	ctx context.Context, nodes *client.Client, gatewayURL, token string, payments []document.PostedEntry,
+	settleEntries func(uint64, []document.StreamEntry) error,
+) error {
 	firstUnsettledBatch := uint64(1)
 	gateway, err := nodes.NewGateway(gatewayURL, token) // the content of the gateway's token file
 	if err != nil {
 		return err
 	}
-	// Your stored state has not shown the payment before firstUnsettledBatch, so a retry is recognized or refused.
-	request := document.EntriesRequest{Entries: []document.PostedEntry{{Key: "payment-1", Data: payment}}, FirstAttemptBatch: &firstUnsettledBatch}
-	if _, err := gateway.PostEntries(ctx, request); err != nil {
+	producer, err := client.NewProducer(client.ProducerOptions{Gateways: []*client.Gateway{gateway}}) // and any standby
+	if err != nil {
+		return err
+	}
+	defer producer.Close()
+	for _, payment := range payments {
+		// Your stored state has not shown the payment before firstUnsettledBatch, so a retry is recognized or refused.
+		if _, err := producer.SendEntry(ctx, payment, firstUnsettledBatch); err != nil {
+			return err
+		}
+	}
+	if err := producer.FlushEntries(ctx); err != nil {
 		return err
 	}
 	return gateway.ReadStream(ctx, firstUnsettledBatch, func(batch *client.EntryBatch) error {

@@ -11,12 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
@@ -30,6 +34,7 @@ import java.util.zip.CRC32;
  */
 public record Settle(String gatewayUrl, String token, Map<String, String> payments, Path ledgerPath) {
     private static final int MAX_ENTRY_COUNT = 4096;
+    private static final int MAX_REQUEST_COUNT = 8;
     private static final int TIMEOUT_MILLIS = 30_000;
     private static final long SAVE_INTERVAL_NANOS = 1_000_000_000;
     private static final Pattern PAYMENT_DATA = Pattern.compile("([0-9]{1,9}),([0-9]{1,9})");
@@ -91,7 +96,7 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
     }
 
     /** After any failure it can start again, also on a gateway that has lost its disk. */
-    private void settlePayments() throws IOException {
+    private void settlePayments() throws IOException, InterruptedException {
         var status = parseFields(fetchLine("/v1/status", null));
         if (status.get("state").equals("catching-up")) {
             throw new IOException("gateway is catching up");
@@ -114,20 +119,14 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
             exitWithError("the payments file does not start with the ledger's settled_count=" + settledCount + " payments, expected a file that only grows");
         }
 
-        // The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
+        if (canPost) {
+            postPayments(keys.subList(settledCount, keys.size()), ledger);
+        }
         try (var stream = sendRequest("/v1/stream?from_batch=" + ledger.get("next_batch"), null)) {
-            int postedCount = 0;
-            boolean isBetweenBatches = true;
             boolean isSettled = (settledCount == keys.size() || !canPost) && ledger.get("next_batch") > appliedBatch;
             for (long saveTime = System.nanoTime(); !isSettled; ) {
-                // A request could overtake unsettled payments of the previous one if the gateway lost its disk.
-                if (canPost && isBetweenBatches && postedCount <= settledCount && settledCount < keys.size()) {
-                    postedCount = Math.min(keys.size(), settledCount + MAX_ENTRY_COUNT);
-                    postPayments(keys.subList(settledCount, postedCount), ledger);
-                }
                 var line = parseFields(readLine(stream));
-                isBetweenBatches = line.get("type").equals("batch");
-                if (isBetweenBatches) {
+                if (line.get("type").equals("batch")) {
                     ledger.put("next_batch", Long.parseLong(line.get("batch")) + 1);
                     if (settledCount > 0) { // Payments become final in their order, so the ledger has seen each one since the first.
                         ledger.put("first_attempt_batch", ledger.get("next_batch"));
@@ -163,15 +162,38 @@ public record Settle(String gatewayUrl, String token, Map<String, String> paymen
         }
     }
 
-    /** With first_attempt_batch=1, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again. */
-    private void postPayments(List<String> keys, Map<String, Long> ledger) throws IOException {
-        String entries = keys.stream().map(key -> "{\"key\":\"%s\",\"data\":\"%s\"}".formatted(key, encodeData(key))).collect(Collectors.joining(","));
-        String answer = fetchLine("/v1/entries", "{\"entries\":[%s],\"first_attempt_batch\":%s}".formatted(entries, ledger.getOrDefault("first_attempt_batch", 1L)));
-        for (String element : answer.split("\\},\\{")) {
-            var state = parseFields(element);
-            if (state.get("status").equals("dropped") || state.get("status").equals("final") && Long.parseLong(state.get("batch")) < ledger.get("next_batch")) {
-                exitWithError("key=%s has status=%s batch=%s, expected an entry from next_batch=%s on".formatted(state.get("key"), state.get("status"), state.get("batch"), ledger.get("next_batch")));
+    /**
+     * Returns once the payments with keys are final. After any failure, a new call repeats them in order.
+     *
+     * <p>With first_attempt_batch=1, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again.
+     */
+    private void postPayments(List<String> keys, Map<String, Long> ledger) throws IOException, InterruptedException {
+        long firstAttemptBatch = ledger.getOrDefault("first_attempt_batch", 1L);
+        var unanswered = new ArrayDeque<Future<String>>();
+        var executor = Executors.newFixedThreadPool(MAX_REQUEST_COUNT);
+        try {
+            for (int nextIndex = 0; !unanswered.isEmpty() || nextIndex < keys.size(); ) {
+                for (; unanswered.size() < MAX_REQUEST_COUNT && nextIndex < keys.size(); nextIndex += MAX_ENTRY_COUNT) {
+                    String entries = keys.subList(nextIndex, Math.min(keys.size(), nextIndex + MAX_ENTRY_COUNT)).stream()
+                        .map(key -> "{\"key\":\"%s\",\"data\":\"%s\"}".formatted(key, encodeData(key))).collect(Collectors.joining(","));
+                    // Concurrent requests keep their order only behind the last key of their predecessor.
+                    String after = unanswered.isEmpty() ? "" : ",\"after\":\"" + keys.get(nextIndex - 1) + "\"";
+                    String request = "{\"entries\":[%s],\"first_attempt_batch\":%s%s}".formatted(entries, firstAttemptBatch, after);
+                    unanswered.add(executor.submit(() -> fetchLine("/v1/entries", request)));
+                }
+                for (String element : unanswered.remove().get().split("\\},\\{")) {
+                    var state = parseFields(element);
+                    firstAttemptBatch = Long.parseLong(state.get("batch")); // No later payment is in an earlier batch.
+                    if (firstAttemptBatch < ledger.get("next_batch")) {
+                        exitWithError("key=%s is final in batch=%s, expected an entry from next_batch=%s on"
+                            .formatted(state.get("key"), state.get("batch"), ledger.get("next_batch")));
+                    }
+                }
             }
+        } catch (ExecutionException error) {
+            throw new IOException(error.getCause());
+        } finally {
+            executor.shutdown();
         }
     }
 

@@ -18,9 +18,12 @@ import time
 import urllib.error
 import urllib.request
 import zlib
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 MAX_ENTRY_COUNT = 4096
+MAX_REQUEST_COUNT = 8
 TIMEOUT_SECONDS = 30
 SAVE_INTERVAL_SECONDS = 1
 PAYMENT_DATA = re.compile(rb"([0-9]{1,9}),([0-9]{1,9})")
@@ -85,16 +88,25 @@ def apply_entry(ledger, entry):
 
 
 def post_payments(gateway, payments, ledger):
-    """Posts the first MAX_ENTRY_COUNT unsettled payments, and returns the index after them. A further request could overtake these if the gateway lost its disk.
+    """Returns once all unsettled payments are final. After any failure, a new call repeats them in order.
 
     With first_attempt_batch=1, a gateway takes a new key only if it remembers all final ones. The present batch would make a lost ledger pay again.
     """
-    keys = list(payments)[ledger["settled_count"] :][:MAX_ENTRY_COUNT]
-    entries = [{"key": key, "data": payments[key].hex()} for key in keys]
-    for state in gateway.fetch_json("/v1/entries", {"entries": entries, "first_attempt_batch": ledger.get("first_attempt_batch", 1)})["entries"]:
-        if state["status"] == "dropped" or state["status"] == "final" and state["batch"] < ledger["next_batch"]:
-            sys.exit(f"key={state['key']} has status={state['status']} batch={state['batch']}, expected an entry from next_batch={ledger['next_batch']} on")
-    return ledger["settled_count"] + len(keys)
+    keys, first_attempt_batch = list(payments), ledger.get("first_attempt_batch", 1)
+    unanswered, next_index = deque(), ledger["settled_count"]
+    with ThreadPoolExecutor(MAX_REQUEST_COUNT) as executor:
+        while unanswered or next_index < len(keys):
+            while len(unanswered) < MAX_REQUEST_COUNT and next_index < len(keys):
+                entries = [{"key": key, "data": payments[key].hex()} for key in keys[next_index : next_index + MAX_ENTRY_COUNT]]
+                request = {"entries": entries, "first_attempt_batch": first_attempt_batch}
+                if unanswered:  # Concurrent requests keep their order only behind the last key of their predecessor.
+                    request["after"] = keys[next_index - 1]
+                unanswered.append(executor.submit(gateway.fetch_json, "/v1/entries", request))
+                next_index += len(entries)
+            for state in unanswered.popleft().result()["entries"]:
+                if state["batch"] < ledger["next_batch"]:
+                    sys.exit(f"key={state['key']} is final in batch={state['batch']}, expected an entry from next_batch={ledger['next_batch']} on")
+                first_attempt_batch = state["batch"]  # No later payment is in an earlier batch.
 
 
 def settle_payments(gateway, payments, ledger_path):
@@ -117,14 +129,13 @@ def settle_payments(gateway, payments, ledger_path):
     def is_complete():
         return (ledger["settled_count"] == len(keys) or not can_post) and ledger["next_batch"] > status["applied_batch"]
 
-    # The stream is opened first, so that it fails if the gateway restarts, and may have lost its disk, after an acknowledgement.
+    if can_post:
+        post_payments(gateway, payments, ledger)
     with gateway.send_request(f"/v1/stream?from_batch={ledger['next_batch']}") as stream:
-        is_settled, save_time, posted_count, is_between_batches = is_complete(), 0, 0, True
+        is_settled, save_time = is_complete(), 0
         while not is_settled:
-            if can_post and is_between_batches and posted_count <= ledger["settled_count"] < len(keys):
-                posted_count = post_payments(gateway, payments, ledger)
             line = json.loads(stream.readline())
-            if is_between_batches := line["type"] == "batch":
+            if line["type"] == "batch":
                 ledger["next_batch"] = line["batch"] + 1
                 if ledger["settled_count"] > 0:  # Payments become final in their order, so the ledger has seen each one since the first.
                     ledger["first_attempt_batch"] = ledger["next_batch"]

@@ -43,8 +43,10 @@ func (client *Client) CheckTokenTransport() error {
 	return err
 }
 
+func (gateway *Gateway) getURL() string { return gateway.connection.nodeURLs[0] }
+
 func (gateway *Gateway) buildCall(path string) apiCall {
-	return apiCall{method: http.MethodGet, url: gateway.connection.nodeURLs[0] + path, token: gateway.connection.Token, maxResponseSize: document.MaxEntriesRequestSize}
+	return apiCall{method: http.MethodGet, url: gateway.getURL() + path, token: gateway.connection.Token, maxResponseSize: document.MaxEntriesRequestSize}
 }
 
 func exchangeReport[T any](ctx context.Context, gateway *Gateway, call apiCall) (*T, error) {
@@ -68,11 +70,16 @@ func isFinalRefusal(err error) bool {
 	return hasStatus && status < http.StatusInternalServerError && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
 }
 
+// isPermanentFailure reports whether a repetition of the gateway call that has failed with err cannot succeed.
+func isPermanentFailure(err error) bool {
+	return errors.Is(err, ErrInvalidAnswer) || isFinalRefusal(err)
+}
+
 // retryGatewayCall repeats call until it succeeds, gets a final refusal or an invalid answer, or ctx ends.
 func retryGatewayCall(ctx context.Context, call func() error) error {
 	for {
 		err := call()
-		if err == nil || errors.Is(err, ErrInvalidAnswer) || isFinalRefusal(err) {
+		if err == nil || isPermanentFailure(err) {
 			return err
 		}
 		if sleepUntil(ctx, time.Now().Add(minRetryDelay)) != nil {

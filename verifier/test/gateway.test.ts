@@ -64,12 +64,16 @@ test('readStream resumes at an interrupted batch, and refuses a gap', async (con
   assert.deepEqual(paths, [5, 6, 6].map((batch) => `/v1/stream?from_batch=${batch}`));
 });
 
-test('postEntries retries only transient refusals', async (context) => {
+test('postEntries retries only transient refusals, and accepts only final entries', async (context) => {
+  const [final, pending] = [{ key: 'a', status: 'final', batch: 3, index: 2, sequence: 1 }, { key: 'a', status: 'pending' }];
   const { gateway } = await startScriptedGateway(context,
-    [503, '{"type":"urn:laketon:problem:overloaded"}'], [200, '{"entries":[{"key":"a","status":"pending"}]}'], [409, '{"type":"urn:laketon:problem:key-conflict"}']);
+    [503, '{"type":"urn:laketon:problem:overloaded"}'], [200, JSON.stringify({ entries: [final] })], [409, '{"type":"urn:laketon:problem:key-conflict"}'],
+    [200, JSON.stringify({ entries: [pending] })], [202, JSON.stringify({ entries: [pending] })]);
   const entries = [{ key: 'a', data: Uint8Array.of(1) }];
-  assert.deepEqual(await gateway.postEntries(entries), [{ key: 'a', status: 'pending' }]);
+  assert.deepEqual(await gateway.postEntries(entries), [final]);
   await assert.rejects(gateway.postEntries(entries), { code: 'key-conflict' });
+  await assert.rejects(gateway.postEntries(entries), InvalidAnswerError);
+  assert.deepEqual(await gateway.queueEntries(entries), [pending]);
 });
 
 test('getProof refuses the proof of another entry', async (context) => {

@@ -1,13 +1,16 @@
-import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
+import { abytes, bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import type { EntryProof } from './documents.js';
 import { InvalidAnswerError, ProblemError, StatusError, TimeoutError } from './errors.js';
 import { type NodePool, requireAnswer } from './node-pool.js';
-import { type ApiRequest, Deadline, MAX_RESPONSE_SIZE, readChunks, type RemoteNode, sleepFor } from './node.js';
+import { type ApiRequest, Deadline, MAX_RESPONSE_SIZE, NodeSession, readChunks, type RemoteNode, sleepFor } from './node.js';
 import { MIN_RETRY_DELAY_MILLIS } from './watch.js';
 
 const MAX_ENTRIES_RESPONSE_SIZE = 8 << 20;
-/** It limits the doubling of the timeout of a POST. A gateway reads a request for at most this long. */
-const MAX_POST_TIMEOUT_MILLIS = 30_000;
+/** It limits the time for the transfer of a POST. A gateway reads a request for at most this long. */
+export const MAX_POST_TIMEOUT_MILLIS = 30_000;
+/** The gateway's longest waits for the key `after`, and for finality. */
+const PREDECESSOR_TIMEOUT_MILLIS = 5000;
+const FINALITY_TIMEOUT_MILLIS = 20_000;
 /** A proxy's statuses for a timeout and a rate limit. */
 const TRANSIENT_STATUSES = [408, 429];
 
@@ -17,8 +20,28 @@ export interface PostedEntry {
   readonly data: Uint8Array;
 }
 
-export type EntryState = { readonly key: string } & (
-  { readonly status: 'pending' | 'undecided' | 'dropped'; readonly batch: null; readonly index: null } | { readonly status: 'final'; readonly batch: number; readonly index: number });
+/** The position of an entry in the stream. sequence counts the firm's earlier entries. */
+export interface FinalEntry {
+  readonly key: string;
+  readonly status: 'final';
+  readonly batch: number;
+  readonly index: number;
+  readonly sequence: number;
+}
+
+export type EntryState = FinalEntry | {
+  readonly key: string; readonly status: 'pending' | 'undecided' | 'dropped'; readonly batch: null; readonly index: null; readonly sequence: null;
+};
+
+interface PostOptions {
+  readonly firstAttemptBatch: number | undefined;
+  /** The key behind which the gateway queues the entries. */
+  readonly after?: string | undefined;
+  readonly isAsync?: boolean;
+  /** The timeout beyond the gateway's own waits. */
+  readonly transferMillis: number;
+  readonly signal?: AbortSignal;
+}
 
 export interface StreamEntry extends PostedEntry {
   readonly batch: number;
@@ -37,6 +60,7 @@ export interface EntryBatch {
 
 export interface GatewayStatus {
   readonly state: string;
+  readonly reason?: string;
   readonly member: number;
   readonly applied_batch: number;
   readonly first_batch: number;
@@ -54,6 +78,12 @@ function parseAnswer(text: string) {
   }
 }
 
+/** Reports whether a repetition of the gateway call that has failed with error cannot succeed. */
+export function isPermanentFailure(error: unknown): boolean {
+  const isRefusal = error instanceof ProblemError || (error instanceof StatusError && !TRANSIENT_STATUSES.includes(error.status));
+  return error instanceof InvalidAnswerError || (isRefusal && error.status < 500);
+}
+
 /** Calls the firm's own gateway. Of its answers, only a proof is verified. Client.openGateway creates one. */
 export class Gateway {
   readonly #pool: NodePool;
@@ -64,6 +94,11 @@ export class Gateway {
     this.#pool = pool;
     this.#remote = remote;
     this.#token = token;
+  }
+
+  /** The signal of the client, which ends every call that has no signal of its own. */
+  get signal(): AbortSignal | undefined {
+    return this.#pool.options.signal;
   }
 
   /**
@@ -83,24 +118,45 @@ export class Gateway {
   }
 
   /**
-   * Returns the state of each entry once all are on the gateway's disk. It repeats the request, which the keys make idempotent,
-   * while the gateway is unreachable or overloaded. firstAttemptBatch is from before any of entries was first posted.
+   * Returns the position of each entry once all are final. It repeats the request, which the keys make idempotent, while the gateway is
+   * unreachable or refuses temporarily. firstAttemptBatch is from before any of entries was first posted. For a flow of entries, use a Producer.
    */
-  async postEntries(entries: readonly PostedEntry[], firstAttemptBatch?: number): Promise<EntryState[]> {
-    const body = { entries: entries.map(({ key, data }) => ({ key, data: bytesToHex(data) })), first_attempt_batch: firstAttemptBatch };
-    for (let failure, extraMillis = 0; ;) {
+  async postEntries(entries: readonly PostedEntry[], firstAttemptBatch?: number): Promise<FinalEntry[]> {
+    return await this.#retryPost(entries, firstAttemptBatch, false) as FinalEntry[];
+  }
+
+  /** Is like postEntries, but returns once the gateway has queued the entries. Those that are not final can still be lost. */
+  queueEntries(entries: readonly PostedEntry[], firstAttemptBatch?: number): Promise<EntryState[]> {
+    return this.#retryPost(entries, firstAttemptBatch, true);
+  }
+
+  async #retryPost(entries: readonly PostedEntry[], firstAttemptBatch: number | undefined, isAsync: boolean): Promise<EntryState[]> {
+    const copies = entries.map(({ key, data }) => ({ key, data: new Uint8Array(abytes(data)) }));
+    for (let failure, transferMillis = this.#pool.computeRequestTimeout(); ;) {
       try {
-        const answer = await this.#fetchReport<{ entries?: EntryState[] }>('/v1/entries', { method: 'POST', body }, extraMillis);
-        requireAnswer('entries.length', answer.entries?.length, entries.length);
-        entries.forEach(({ key }, index) => requireAnswer(`entries[${index}].key`, answer.entries?.[index]?.key, key));
-        return answer.entries ?? [];
+        return await this.postOnce(copies, { firstAttemptBatch, isAsync, transferMillis });
       } catch (error) {
         // On a slow link, the upload itself can exceed the timeout.
-        const timeoutMillis = this.#pool.computeRequestTimeout();
-        if (error instanceof TimeoutError) extraMillis = Math.max(0, Math.min(2 * (timeoutMillis + extraMillis), MAX_POST_TIMEOUT_MILLIS) - timeoutMillis);
+        if (error instanceof TimeoutError) transferMillis = Math.max(transferMillis, Math.min(2 * transferMillis, MAX_POST_TIMEOUT_MILLIS));
         failure = await this.#waitBeforeRetry(error, failure);
       }
     }
+  }
+
+  /** @internal Sends one request. Unless isAsync, every returned state is final. */
+  async postOnce(entries: readonly PostedEntry[], { firstAttemptBatch, after, isAsync = false, transferMillis, signal }: PostOptions): Promise<EntryState[]> {
+    const body = { entries: entries.map(({ key, data }) => ({ key, data: bytesToHex(data) })), first_attempt_batch: firstAttemptBatch, after };
+    const timeoutMillis = transferMillis + (isAsync ? 0 : FINALITY_TIMEOUT_MILLIS) + (after ? PREDECESSOR_TIMEOUT_MILLIS : 0);
+    const answer = await this.#fetchReport<{ entries?: EntryState[] }>('/v1/entries', signal, { method: 'POST', body, isAsync }, timeoutMillis);
+    requireAnswer('entries.length', answer.entries?.length, entries.length);
+    entries.forEach(({ key }, index) => {
+      const state = answer.entries?.[index];
+      requireAnswer(`entries[${index}].key`, state?.key, key);
+      if (!isAsync && (state?.status !== 'final' || typeof state.sequence !== 'number')) {
+        throw new InvalidAnswerError(`key=${key} has status=${state?.status}, expected final with a sequence; the gateway may be of an earlier release`);
+      }
+    });
+    return answer.entries ?? [];
   }
 
   /** Yields every batch from fromBatch on, in order, exactly once and without gaps. It reconnects when the stream fails. */
@@ -129,30 +185,32 @@ export class Gateway {
   }
 
   /** Returns the state of the firm's own entry with key. */
-  getEntry(key: string): Promise<EntryState> {
-    return this.#fetchReport(`/v1/entries?key=${encodeURIComponent(key)}`);
+  getEntry(key: string, signal?: AbortSignal): Promise<EntryState> {
+    return this.#fetchReport(`/v1/entries?key=${encodeURIComponent(key)}`, signal);
   }
 
-  getStatus(): Promise<GatewayStatus> {
-    return this.#fetchReport('/v1/status');
+  getStatus(signal?: AbortSignal): Promise<GatewayStatus> {
+    return this.#fetchReport('/v1/status', signal);
   }
 
   /** Returns a verified proof. It exists about four periods after its entry is final, and the gateway waits for up to waitMillis. */
   async getProof(batch: number, index: number, waitMillis = 5000): Promise<EntryProof> {
     const path = `/v1/batches/${batch}/entries/${index}/proof?wait=${Math.floor(waitMillis)}ms`;
-    const { document } = await this.#pool.verifyAnswer('entry_proof', await this.#readResponse(path, {}, waitMillis));
+    const content = await this.#readResponse(path, undefined, {}, this.#pool.computeRequestTimeout() + waitMillis);
+    const { document } = await this.#pool.verifyAnswer('entry_proof', content);
     requireAnswer('batch', document.batch, batch);
     requireAnswer('index', document.index, index);
     return document;
   }
 
-  #readResponse(path: string, request: ApiRequest, waitMillis = 0): Promise<Uint8Array> {
-    const timeoutMillis = this.#pool.computeRequestTimeout() + waitMillis;
-    return this.#pool.openSession(this.#remote).readResponse(path, { ...request, token: this.#token, maxResponseSize: MAX_ENTRIES_RESPONSE_SIZE }, timeoutMillis);
+  /** signal replaces the client's. */
+  #readResponse(path: string, signal: AbortSignal | undefined, request: ApiRequest, timeoutMillis: number): Promise<Uint8Array> {
+    const session = new NodeSession(this.#remote, signal ?? this.signal);
+    return session.readResponse(path, { ...request, token: this.#token, maxResponseSize: MAX_ENTRIES_RESPONSE_SIZE }, timeoutMillis);
   }
 
-  async #fetchReport<T>(path: string, request: ApiRequest = {}, extraMillis = 0): Promise<T> {
-    return parseAnswer(new TextDecoder().decode(await this.#readResponse(path, request, extraMillis)));
+  async #fetchReport<T>(path: string, signal?: AbortSignal, request: ApiRequest = {}, timeoutMillis = this.#pool.computeRequestTimeout()): Promise<T> {
+    return parseAnswer(new TextDecoder().decode(await this.#readResponse(path, signal, request, timeoutMillis)));
   }
 
   /**
@@ -161,8 +219,7 @@ export class Gateway {
    */
   async #waitBeforeRetry(error: unknown, previousFailure?: unknown): Promise<unknown> {
     const { signal } = this.#pool.options;
-    const isRefusal = error instanceof ProblemError || (error instanceof StatusError && !TRANSIENT_STATUSES.includes(error.status));
-    if (error instanceof InvalidAnswerError || (isRefusal && error.status < 500)) throw error;
+    if (isPermanentFailure(error)) throw error;
     await sleepFor(MIN_RETRY_DELAY_MILLIS, signal).catch((reason) => {
       const cause = error === reason ? previousFailure : error;
       throw cause === undefined || !(reason instanceof Error) ? reason : Object.assign(new Error(reason.message, { cause }), { name: reason.name });

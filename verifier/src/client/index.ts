@@ -19,7 +19,8 @@ import { type BatchEvent, MIN_RETRY_DELAY_MILLIS, watchBatches, type WatchOption
 
 export { InconsistentHistoryError, InvalidAnswerError, NodesError, ProblemError, StatusError, TimeoutError } from './errors.js';
 export type { EntryProof } from './documents.js';
-export type { EntryBatch, EntryState, Gateway, GatewayStatus, PostedEntry, StreamEntry } from './gateway.js';
+export type { EntryBatch, EntryState, FinalEntry, Gateway, GatewayStatus, PostedEntry, StreamEntry } from './gateway.js';
+export { type PendingEntry, Producer, ProducerClosedError, type ProducerOptions } from './producer.js';
 export type { BatchEvent, Certificate, Interval, LeaderlessClaim, Receipt, Round, Seal, StreamStatus, WatchOptions };
 
 export interface ClientOptions extends ConnectionOptions {

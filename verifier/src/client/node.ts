@@ -8,6 +8,8 @@ export interface ApiRequest {
   readonly body?: object;
   readonly token?: string;
   readonly maxResponseSize?: number;
+  /** Asks a gateway for 202 instead of a wait for finality. */
+  readonly isAsync?: boolean;
   /** Keeps later requests off this one's connection, so that a load balancer selects their node again. Browsers ignore it. */
   readonly closesConnection?: boolean;
 }
@@ -109,16 +111,16 @@ export class RemoteNode {
     this.#basicAuthorization = credentials.length > 1 ? `Basic ${btoa(String.fromCharCode(...credentials))}` : undefined;
   }
 
-  /** Returns a response with status 200. */
-  async sendRequest(path: string, { method = 'GET', body, token, closesConnection }: ApiRequest, signal: AbortSignal): Promise<Response> {
+  /** Returns a response with status 200, or with 202 if isAsync. */
+  async sendRequest(path: string, { method = 'GET', body, token, closesConnection, isAsync }: ApiRequest, signal: AbortSignal): Promise<Response> {
     const authorization = token ? `Bearer ${token}` : this.#basicAuthorization;
     const headers = {
-      prefer: 'omit-seals', ...(authorization && { authorization }), ...(body && { 'content-type': 'application/json' }),
+      prefer: isAsync ? 'respond-async' : 'omit-seals', ...(authorization && { authorization }), ...(body && { 'content-type': 'application/json' }),
       ...((closesConnection || (token && this.#isTokenCallRefused)) && { connection: 'close' }),
     };
     const response = await fetch(this.url + path, { method, headers, body: body ? JSON.stringify(body) : null, redirect: 'manual', signal });
     if (token) this.#isTokenCallRefused = response.status === 503;
-    if (response.status === 200) return response;
+    if (response.status === 200 || (isAsync && response.status === 202)) return response;
     const { type, detail } = parseUnverified(await readLimited(response, MAX_RESPONSE_SIZE, signal).catch(() => new Uint8Array()));
     if (typeof type !== 'string') throw new StatusError(response.status);
     throw new ProblemError(response.status, type.replace('urn:laketon:problem:', ''), typeof detail === 'string' ? detail : '');

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/backoff"
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// The order of a producer's entries rests on two rules:
+//
+//   - A request without `after` is the first unanswered one, so all earlier entries are final.
+//   - Any other request names the last key of its predecessor, and only if no earlier request has that key.
+//     A gateway that knows the key then has the whole predecessor, and by induction every earlier entry.
+//
+// After any failure all unanswered requests are sent again, which their keys make idempotent.
+
+const (
+	maxInFlightCount = 64
+	// lingerInterval is the least time between a request and a following one that is not full.
+	lingerInterval = 50 * time.Millisecond
+	// probeInterval is the time without an answer after which the producer checks that its gateway is alive.
+	probeInterval         = 2 * time.Second
+	maxProducerRetryDelay = time.Second
+)
+
+// pipeline sends a producer's requests. Only the goroutine of runPipelines uses it.
+type pipeline struct {
+	*Producer
+	// inFlightLimit halves when a gateway is overloaded, and grows by 1 with each answer.
+	inFlightLimit int
+	retryDelay    time.Duration
+}
+
+// attempt is one transmission of request. states and err are set before done is closed.
+type attempt struct {
+	request *producerRequest
+	states  []document.EntryState
+	err     error
+	done    chan struct{}
+}
+
+// runPipelines returns a permanent failure, or the cause of ctx.
+func (producer *Producer) runPipelines(ctx context.Context) error {
+	sender := &pipeline{Producer: producer, inFlightLimit: maxInFlightCount}
+	for {
+		gateway, _, err := producer.selector.selectGateway(ctx)
+		if err == nil {
+			err = fmt.Errorf("gateway %s: %w", gateway.getURL(), sender.sendRequests(ctx, gateway))
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if isPermanentFailure(err) {
+			return err
+		} else if producer.options.ReportFailure != nil {
+			producer.options.ReportFailure(err)
+		}
+		if hasProblemType(err, document.ProblemOverloaded, document.ProblemNotFinal, document.ProblemPredecessorUnknown) {
+			sender.inFlightLimit = max(1, sender.inFlightLimit/2)
+		}
+		sender.retryDelay = backoff.DoubleDelay(sender.retryDelay, minRetryDelay, maxProducerRetryDelay)
+		channels.WaitForDelay(ctx, sender.retryDelay)
+	}
+}
+
+// sendRequests sends the unanswered requests and all later ones to gateway, and returns the first failure in their order.
+func (sender *pipeline) sendRequests(ctx context.Context, gateway *Gateway) error {
+	var posts sync.WaitGroup
+	defer posts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var inFlight []*attempt
+	var lingerEnd, probeDue <-chan time.Time
+	for {
+		if request := sender.takeRequest(inFlight, lingerEnd != nil); request != nil {
+			if err := checkLastKey(ctx, gateway, request, inFlight); err != nil {
+				return err
+			}
+			body := document.EntriesRequest{Entries: request.entries, FirstAttemptBatch: &request.firstAttemptBatch}
+			if len(inFlight) > 0 {
+				body.After = inFlight[len(inFlight)-1].request.getLastKey()
+			}
+			started := &attempt{request: request, done: make(chan struct{})}
+			posts.Go(func() {
+				defer close(started.done)
+				started.states, started.err = gateway.postOnce(ctx, body, "", maxPostTimeout)
+			})
+			inFlight, lingerEnd = append(inFlight, started), time.After(lingerInterval)
+			continue
+		}
+		var firstDone <-chan struct{}
+		if len(inFlight) > 0 {
+			firstDone = inFlight[0].done
+			if probeDue == nil {
+				probeDue = time.After(probeInterval)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-sender.wake:
+		case <-lingerEnd:
+			lingerEnd = nil
+		case <-probeDue:
+			probeDue = nil
+			if _, err := sender.selector.checkGateway(ctx, gateway); err != nil {
+				// The cause is kept only as text: this gateway's refusal does not rule out the others.
+				return errors.New("status during a wait: " + err.Error())
+			}
+		case <-firstDone:
+			if err := inFlight[0].err; err != nil {
+				return err
+			}
+			sender.recordAnswer(inFlight[0].states)
+			inFlight, probeDue = slices.Delete(inFlight, 0, 1), nil
+		}
+	}
+}
+
+// takeRequest closes and returns the request that follows inFlight, or returns nil unless that may be sent now.
+func (sender *pipeline) takeRequest(inFlight []*attempt, isLingering bool) *producerRequest {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	index := len(inFlight)
+	if index == len(sender.requests) || index >= sender.inFlightLimit || index > 0 && !inFlight[index-1].request.isLastKeyNew {
+		return nil
+	}
+	request := sender.requests[index]
+	if isLingering && !request.isClosed {
+		return nil
+	}
+	request.isClosed = true
+	return request
+}
+
+func (sender *pipeline) recordAnswer(states []document.EntryState) {
+	sender.inFlightLimit, sender.retryDelay = min(maxInFlightCount, sender.inFlightLimit+1), 0
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	sender.completeFirstRequest(states, nil)
+}
+
+func (request *producerRequest) getLastKey() string {
+	return request.entries[len(request.entries)-1].Key
+}
+
+// checkLastKey sets isLastKeyNew before the first transmission of request. An application may repeat a key, which as `after` would
+// let the next request overtake this one.
+func checkLastKey(ctx context.Context, gateway *Gateway, request *producerRequest, inFlight []*attempt) error {
+	if request.isLastKeyChecked {
+		return nil
+	}
+	key := request.getLastKey()
+	_, err := gateway.GetEntry(ctx, key)
+	if err != nil && !hasProblemType(err, document.ProblemEntryNotFound) {
+		return err
+	}
+	isInFlight := slices.ContainsFunc(inFlight, func(earlier *attempt) bool {
+		return slices.ContainsFunc(earlier.request.entries, func(posted document.PostedEntry) bool { return posted.Key == key })
+	})
+	request.isLastKeyChecked, request.isLastKeyNew = true, err != nil && !isInFlight
+	return nil
+}
