@@ -60,6 +60,8 @@ type link struct {
 	requestRate, gossipRate, reportRate *rate.Limiter
 	// inbound is in the order of arrival. The network's mutex guards it.
 	inbound []*connection
+	// channels is like inbound, for each ALPN protocol name other than that of HTTP/2.
+	channels map[string][]*connection
 }
 
 func (network *Network) getLink(member protocol.MemberID) *link {
@@ -67,6 +69,7 @@ func (network *Network) getLink(member protocol.MemberID) *link {
 	defer network.mutex.Unlock()
 	if network.links[member] == nil {
 		added := &link{requestRate: rate.NewLimiter(maxRequestsPerSecond, maxRequestsPerSecond), gossipRate: rate.NewLimiter(1, maxGossipBurst)}
+		added.channels = map[string][]*connection{}
 		added.reportRate = rate.NewLimiter(maxReportsPerSecond, maxReportsPerSecond)
 		added.transport = network.newTransport(&member, func(dialed *connection) {
 			dialed.handleClose = func() { added.outbound.CompareAndSwap(dialed, nil) }
@@ -84,21 +87,10 @@ func (network *Network) getLink(member protocol.MemberID) *link {
 // newTransport returns a pool of connections to authorized gateways of expectedMember, or of any member if that is nil. handleConnection receives each.
 func (network *Network) newTransport(expectedMember *protocol.MemberID, handleConnection func(*connection)) *http.Transport {
 	protocols, settings := newHTTP2Settings()
-	// This runs before the client's last flight, which the owner of the address could otherwise pass to a third gateway.
-	checkServer := func(record *Record) error {
-		if expectedMember != nil && record.Member != *expectedMember {
-			return fmt.Errorf("gateway has member=%d, expected %d", record.Member, *expectedMember)
-		}
-		return network.directory.authorizeKey(record.Member, record.TLSKey)
-	}
 	return &http.Transport{
 		Protocols: protocols, HTTP2: settings, MaxConnsPerHost: 1, MaxResponseHeaderBytes: maxHeaderSize, DisableCompression: true,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			raw, err := network.options.DialContext(ctx, "tcp", address)
-			if err != nil {
-				return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
-			}
-			dialed, err := network.performHandshake(ctx, raw, tls.Client, checkServer)
+			dialed, err := network.dialAddress(ctx, address, expectedMember, protocolName)
 			if err != nil {
 				return nil, err
 			}
@@ -106,6 +98,22 @@ func (network *Network) newTransport(expectedMember *protocol.MemberID, handleCo
 			return dialed, nil
 		},
 	}
+}
+
+// dialAddress connects to an authorized gateway of expectedMember, or of any member if that is nil, with the ALPN protocol name.
+func (network *Network) dialAddress(ctx context.Context, address string, expectedMember *protocol.MemberID, name string) (*connection, error) {
+	// This runs before the client's last flight, which the owner of the address could otherwise pass to a third gateway.
+	checkServer := func(record *Record) error {
+		if expectedMember != nil && record.Member != *expectedMember {
+			return fmt.Errorf("gateway has member=%d, expected %d", record.Member, *expectedMember)
+		}
+		return network.directory.authorizeKey(record.Member, record.TLSKey)
+	}
+	raw, err := network.options.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	return network.performHandshake(ctx, raw, tls.Client, []string{name}, checkServer)
 }
 
 // CallMember sends a request to the gateway of member, which may be this one, and returns an answer of at most maxAnswerSize bytes.
@@ -146,14 +154,16 @@ func (network *Network) callActiveGateway(ctx context.Context, member protocol.M
 	return network.callAddress(ctx, link.transport, record.Address, route, batch, body, maxAnswerSize)
 }
 
-// closeOutdated closes the outbound connection of link if either end has replaced its TLS key, or the active gateway has moved.
-func (network *Network) closeOutdated(link *link) {
-	outbound := link.outbound.Load()
-	if outbound == nil {
-		return
-	}
+// isOutdated reports whether either end of outbound has replaced its TLS key, or the active gateway has moved.
+func (network *Network) isOutdated(outbound *connection) bool {
 	active := network.directory.findRecords(outbound.record.Member).active
-	if outbound.ownKey != network.credential.Load().record.TLSKey || active.Address != outbound.record.Address || network.directory.authorizeKey(active.Member, outbound.record.TLSKey) != nil {
+	return outbound.ownKey != network.credential.Load().record.TLSKey || active.Address != outbound.record.Address ||
+		network.directory.authorizeKey(active.Member, outbound.record.TLSKey) != nil
+}
+
+// closeOutdated closes the outbound connection of link if that is outdated.
+func (network *Network) closeOutdated(link *link) {
+	if outbound := link.outbound.Load(); outbound != nil && network.isOutdated(outbound) {
 		link.outbound.CompareAndSwap(outbound, nil)
 		link.transport.CloseIdleConnections()
 		_ = outbound.raw.Close()

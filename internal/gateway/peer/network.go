@@ -85,10 +85,12 @@ type credential struct {
 
 // Network is one gateway's server and client. It is safe for concurrent use after the calls of SetHandler and the first of SetRecord.
 type Network struct {
-	options    Options
-	directory  *directory
-	handlers   map[Route]Handler
-	credential atomic.Pointer[credential]
+	options   Options
+	directory *directory
+	handlers  map[Route]Handler
+	// channelHandlers is keyed by ALPN protocol name.
+	channelHandlers map[string]ChannelHandler
+	credential      atomic.Pointer[credential]
 	// settledBatch is the last argument of SetSettledBatch.
 	settledBatch        atomic.Uint64
 	acceptsEmptyAnswers atomic.Bool
@@ -105,7 +107,7 @@ func NewNetwork(options Options) *Network {
 		options.DialContext = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
 	}
 	network := &Network{
-		options: options, handlers: map[Route]Handler{}, links: map[protocol.MemberID]*link{},
+		options: options, handlers: map[Route]Handler{}, channelHandlers: map[string]ChannelHandler{}, links: map[protocol.MemberID]*link{},
 		directory: &directory{
 			trust: options.Trust, getAppliedBatch: options.GetAppliedBatch, getLatestBatch: options.GetLatestBatch,
 			changed: make(chan struct{}, 1), records: map[protocol.MemberID]memberRecords{},
@@ -175,16 +177,17 @@ func (connection *connection) Close() error {
 }
 
 // performHandshake authenticates raw, or closes it. newTLSConnection is tls.Client or tls.Server.
-// checkPeer receives the record of a certificate that has passed verifyCertificate.
+// protocolNames are for ALPN. checkPeer receives the record of a certificate that has passed verifyCertificate.
 func (network *Network) performHandshake(
-	ctx context.Context, raw net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn, checkPeer func(*Record) error,
+	ctx context.Context, raw net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn, protocolNames []string, checkPeer func(*Record) error,
 ) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	limitUnsentSize(raw)
 	own := network.credential.Load()
 	authenticated, limiter := &connection{raw: raw, ownKey: own.record.TLSKey, handleClose: func() {}}, &transport.HandshakeLimiter{Conn: raw, MaxSize: maxHandshakeSize}
 	secured := newTLSConnection(limiter, &tls.Config{
-		MinVersion: tls.VersionTLS13, NextProtos: []string{protocolName}, Certificates: []tls.Certificate{own.certificate},
+		MinVersion: tls.VersionTLS13, NextProtos: protocolNames, Certificates: []tls.Certificate{own.certificate},
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		// VerifyConnection replaces the verification of a chain of authorities, on both sides.
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,15 +25,17 @@ type testGateway struct {
 	tlsKey ed25519.PrivateKey
 	// answerBatch serves GetBatch.
 	answerBatch func() []byte
+	// serveChannel serves channelProtocol.
+	serveChannel atomic.Pointer[peer.ChannelHandler]
 }
 
 // startGateway serves GetShard with the sender's id. signers is the network whose keys and id its record uses.
-func startGateway(t *testing.T, signers *testnet.Network, member protocol.MemberID, batch uint64) *testGateway {
+func startGateway(t testing.TB, signers *testnet.Network, member protocol.MemberID, batch uint64) *testGateway {
 	return startGatewayOf(t, getMembers().Trust, signers, member, batch)
 }
 
 // startGatewayOf is startGateway for a gateway that verifies its peers with trust.
-func startGatewayOf(t *testing.T, trust *protocol.TrustStore, signers *testnet.Network, member protocol.MemberID, batch uint64) *testGateway {
+func startGatewayOf(t testing.TB, trust *protocol.TrustStore, signers *testnet.Network, member protocol.MemberID, batch uint64) *testGateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
@@ -49,6 +52,9 @@ func startGatewayOf(t *testing.T, trust *protocol.TrustStore, signers *testnet.N
 	})
 	started := &testGateway{Network: network, record: record, tlsKey: privateKey}
 	network.SetHandler(peer.GetBatch, func(context.Context, *peer.Request) ([]byte, error) { return started.answerBatch(), nil })
+	network.SetChannelHandler(channelProtocol, func(ctx context.Context, sender protocol.MemberID, channel *peer.Channel) error {
+		return (*started.serveChannel.Load())(ctx, sender, channel)
+	})
 	require.NoError(t, network.SetRecord(record, privateKey))
 	network.SetTrust(trust)
 	var server sync.WaitGroup

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -94,15 +95,21 @@ func (network *Network) ServePeers(ctx context.Context, listener net.Listener) {
 	authenticated := &authenticatedListener{Listener: listener, connections: make(chan net.Conn)}
 	goroutines.Go(func() { _ = httpserve.ServeUntilCanceled(ctx, authenticated, server) })
 	reportError := func(err error) { network.options.Logger.Warn("accept gateway connection", "error", err) }
+	protocolNames := slices.AppendSeq([]string{protocolName}, maps.Keys(network.channelHandlers))
 	transport.AcceptConnections(ctx, listener, descriptors.MaxAnonymousCount, reportError, func(raw net.Conn, removeAnonymous func()) {
-		defer removeAnonymous()
-		if accepted, err := network.performHandshake(ctx, raw, tls.Server, func(*Record) error { return nil }); err != nil {
+		accepted, err := network.performHandshake(ctx, raw, tls.Server, protocolNames, func(*Record) error { return nil })
+		removeAnonymous()
+		if err != nil {
 			network.options.Logger.Debug("refused gateway connection", "error", err)
-		} else {
-			_ = accepted.SetDeadline(time.Time{})
-			network.addInbound(accepted)
-			authenticated.connections <- accepted
+			return
 		}
+		_ = accepted.SetDeadline(time.Time{})
+		if name := getNegotiatedProtocol(accepted); network.channelHandlers[name] != nil {
+			network.serveChannel(ctx, accepted, name)
+			return
+		}
+		network.addInbound(accepted)
+		authenticated.connections <- accepted
 	})
 	close(authenticated.connections)
 	goroutines.Wait()

@@ -13,8 +13,7 @@ func WriteRecordFile(path string, record Record, hook diskfault.Hook) error {
 	if err := injectFaults(hook, path); err != nil {
 		return err
 	}
-	encoded, _ := encodeRecords([]Record{record}, 0)
-	return atomicfile.WriteFile(path, encoded, 0o600)
+	return atomicfile.WriteFile(path, encodeRecord(record), 0o600)
 }
 
 // OverwriteRecordFile is [WriteRecordFile] with one sync, for a record of constant size that fits in a sector.
@@ -24,8 +23,7 @@ func OverwriteRecordFile(path string, record Record, hook diskfault.Hook) error 
 		return err
 	}
 	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-		encoded, _ := encodeRecords([]Record{record}, 0)
-		_, err := file.Write(encoded)
+		_, err := file.Write(encodeRecord(record))
 		if errors.Join(err, atomicfile.SyncData(file), checkFile(file, path, 0), file.Close()) == nil {
 			return nil
 		}

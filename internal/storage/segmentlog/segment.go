@@ -59,15 +59,28 @@ type scanResult struct {
 	hasLostTail bool
 }
 
-func encodeRecords(records []Record, offset int64) (encoded []byte, extents []extent) {
+// encodeRecords returns the parts of the framed records, which share the memory of their payloads. The first record is at offset.
+func encodeRecords(records []Record, offset int64) (parts [][]byte, extents []extent) {
 	for _, record := range records {
-		start := len(encoded)
-		encoded = recordFormat.AppendRecord(encoded, slices.Concat(binary.BigEndian.AppendUint64(nil, record.Number), record.Payload))
-		extents = append(extents, extent{
-			number: record.Number, offset: offset + int64(start), size: int64(len(encoded) - start), checksum: binary.BigEndian.Uint32(encoded[len(encoded)-crc32.Size:]),
-		})
+		size := numberSize + len(record.Payload)
+		for _, part := range record.FurtherParts {
+			size += len(part)
+		}
+		prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(size)), record.Number)
+		checksum := recordFormat.ComputeChecksum(prefix, record.Payload)
+		for _, part := range record.FurtherParts {
+			checksum = crc32.Update(checksum, checksumTable, part)
+		}
+		parts = append(append(append(parts, prefix, record.Payload), record.FurtherParts...), binary.BigEndian.AppendUint32(nil, checksum))
+		extents = append(extents, extent{number: record.Number, offset: offset, size: int64(lengthSize + size + crc32.Size), checksum: checksum})
+		offset = computeEndOffset(extents)
 	}
-	return encoded, extents
+	return parts, extents
+}
+
+func encodeRecord(record Record) []byte {
+	parts, _ := encodeRecords([]Record{record}, 0)
+	return slices.Concat(parts...)
 }
 
 func decodeRecord(framed []byte, readErr error) (Record, error) {

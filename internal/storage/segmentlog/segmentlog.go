@@ -5,10 +5,12 @@
 package segmentlog
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,7 +23,10 @@ import (
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
-const segmentSuffix = ".segment"
+const (
+	segmentSuffix   = ".segment"
+	writeBufferSize = 128 << 10
+)
 
 // ErrNotFound reports a number that no retained record has.
 var ErrNotFound = errors.New("record not found")
@@ -38,6 +43,8 @@ type Options struct {
 type Record struct {
 	Number  uint64
 	Payload []byte
+	// FurtherParts continue Payload in a write, which saves the caller a copy. A read returns all of them in Payload.
+	FurtherParts [][]byte
 }
 
 // Log is safe for concurrent use. A read does not wait for a sync.
@@ -47,7 +54,9 @@ type Log struct {
 	// writeMutex guards the fields up to mutex, and is held for every change of segments.
 	writeMutex sync.Mutex
 	// file is the last segment, or nil until openLastSegment opens it.
-	file      *os.File
+	file *os.File
+	// buffer joins small parts into one write. Large ones bypass it.
+	buffer    *bufio.Writer
 	size      int64
 	maxNumber uint64
 	// isSynced is set while file durably ends at size. needsCopy is set while the last segment has damage.
@@ -71,7 +80,7 @@ func Open(options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{options: options}
+	log := &Log{options: options, buffer: bufio.NewWriterSize(nil, writeBufferSize)}
 	for _, file := range files {
 		// An offsets file without its segment shows a deletion.
 		name, isSegment := strings.CutSuffix(strings.TrimSuffix(file.Name(), offsetsSuffix), segmentSuffix)
@@ -100,8 +109,8 @@ func (log *Log) AppendRecords(records ...Record) error {
 		return err
 	}
 	last := log.segments[len(log.segments)-1]
-	encoded, extents := encodeRecords(records, log.size)
-	if err := log.writeSynced(last.path, encoded); err != nil {
+	parts, extents := encodeRecords(records, log.size)
+	if err := log.writeSynced(last.path, parts...); err != nil {
 		log.isSynced = false
 		_ = log.openLastSegment() // If this truncation fails too, the next append repeats it.
 		return err
@@ -109,7 +118,7 @@ func (log *Log) AppendRecords(records ...Record) error {
 	for _, record := range records {
 		log.maxNumber = max(log.maxNumber, record.Number)
 	}
-	log.size += int64(len(encoded))
+	log.size = computeEndOffset(extents)
 	last.addExtents(extents)
 	return nil
 }
@@ -141,11 +150,15 @@ func (log *Log) prepareSegment(number uint64) error {
 	return errors.Join(log.closeFile(), log.openLastSegment())
 }
 
-func (log *Log) writeSynced(path string, encoded []byte) error {
+func (log *Log) writeSynced(path string, parts ...[]byte) error {
 	if err := log.options.FaultHook.InjectFault(diskfault.OperationWrite, path); err != nil {
 		return err
 	}
-	if _, err := log.file.WriteAt(encoded, log.size); err != nil {
+	log.buffer.Reset(io.NewOffsetWriter(log.file, log.size))
+	for _, part := range parts {
+		_, _ = log.buffer.Write(part) // Flush repeats its error.
+	}
+	if err := log.buffer.Flush(); err != nil {
 		return err
 	}
 	if err := log.options.FaultHook.InjectFault(diskfault.OperationSync, path); err != nil {
