@@ -91,6 +91,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The gateway process](decisions/gateway-process.md)
 - [Exactly once with two gateways, a leaver, and lost data](decisions/gateway-exactly-once.md)
 - [The time to collect runs](decisions/gateway-collection.md)
+- [Lanes on sockets and disks](decisions/lanes-on-sockets.md)
 - [Gateways under overload](decisions/gateway-overload.md)
 - [Traces of late batches](decisions/late-batch-traces.md)
 - [The service report](decisions/service-report.md)

@@ -120,6 +120,7 @@ func addOverrideFlags(flags *pflag.FlagSet) *scenario.Overrides {
 	flags.DurationVar(&overrides.Duration, "duration", 0, "scale the scenario's timeline to this length")
 	flags.Uint64Var(&overrides.Seed, "seed", 0, "replace the scenario's seed by this positive `number`")
 	flags.IntVar(&overrides.FormatVersion, "format-version", 0, "replace the `version` of the genesis by 1, 2 or 3")
+	flags.BoolVar(&overrides.HasLanes, "lanes", false, "set lanes in each gateway")
 	flags.BoolVar(&overrides.IsPipelined, "pipelined-round", false, "set pipelined_round in each node and signer")
 	flags.Duration("round-lead", 0, "replace the round lead of the genesis")
 	return overrides

@@ -41,7 +41,7 @@ var layers = [][]string{
 	{"node/proofs"},
 	{"node/signing"},
 	{"node/failover", "node/metrics"},
-	{"gateway/chain", "gateway/httpserve", "gateway/peer", "gateway/queue", "gateway/store"},
+	{"gateway/broadcast", "gateway/chain", "gateway/chunkstore", "gateway/httpserve", "gateway/mesh", "gateway/peer", "gateway/queue", "gateway/store"},
 	{"gateway/core", "gateway/fetch"},
 	{"gateway", "tsa"},
 	{"node", "observer", "support", "devnet", "cli"},

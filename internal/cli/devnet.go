@@ -36,7 +36,7 @@ type devnetRun struct {
 	memberCount, basePort  int
 	duration, readyTimeout time.Duration
 	parameterValues        *parameterFlags
-	hasGateways            bool
+	hasGateways, hasLanes  bool
 	isPipelined            bool
 	// hasStartedNodes means that directory holds logs.
 	hasStartedNodes bool
@@ -60,6 +60,7 @@ It stops its nodes when it exits. It does not restart a node that dies.`,
 	flags.StringVar(&run.directory, "dir", "", "`directory` to create or reuse (default: a temporary one, removed on exit)")
 	flags.IntVar(&run.basePort, "base-port", 7000, "first `port`; member i has peer port base+2i and API port base+2i+1; 0 chooses a free range")
 	flags.BoolVar(&run.hasGateways, "gateways", false, "also run each member's gateway, on the ports after the nodes'; --max-batch-mib then defaults to 8")
+	flags.BoolVar(&run.hasLanes, "lanes", false, "like --gateways, and set lanes in the configuration of each new gateway")
 	flags.BoolVar(&run.isPipelined, "pipelined-round", false, "set pipelined_round in each member's configuration")
 	flags.DurationVar(&run.duration, "duration", 0, "how long to run once every node is ready (default: until interrupted)")
 	flags.DurationVar(&run.readyTimeout, "ready-timeout", 5*time.Minute, "how long the nodes may take to become ready")
@@ -104,6 +105,7 @@ func (run *devnetRun) validateFlags() (protocol.Parameters, error) {
 	if run.duration < 0 {
 		return protocol.Parameters{}, fmt.Errorf("--duration=%s, expected a positive duration such as 10s", run.duration)
 	}
+	run.hasGateways = run.hasGateways || run.hasLanes
 	if run.hasGateways {
 		run.parameterValues.options.MaxBatchMiB = devnetMaxBatchMiB
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 )
 
@@ -27,9 +28,12 @@ func (run *devnetRun) startGateways(ctx context.Context, manifest *devnet.Manife
 		if err != nil {
 			return nil, fmt.Errorf("gateways: %w; choose another --base-port, or 0 for a free range", err)
 		}
-		if err := manifest.CreateGatewayFiles(addresses); err != nil {
+		if err := manifest.CreateGatewayFiles(addresses, run.hasLanes); err != nil {
 			return nil, err
 		}
+	}
+	if stored, err := config.LoadGateway(first.GetGatewayConfigFile()); err == nil && run.hasLanes && !stored.HasLanes {
+		return nil, fmt.Errorf("--lanes, but %s has lanes=false: omit the flag, or choose another --dir", first.GetGatewayConfigFile())
 	}
 	return devnet.StartGateways(ctx, manifest, first.Command[0], "gateway")
 }

@@ -86,7 +86,7 @@ func loadGatewayOptions(configuration *config.GatewayConfig) (options gateway.Co
 	}
 	options = gateway.Config{
 		Node: gateway.NewNode(nodeClient), DataDirectory: configuration.DataDirectory,
-		PeerAddress: configuration.PeerAddress, BootstrapAddresses: configuration.BootstrapAddresses,
+		PeerAddress: configuration.PeerAddress, BootstrapAddresses: configuration.BootstrapAddresses, HasLanes: configuration.HasLanes,
 		MaxUploadMbit: int(configuration.MaxUploadMbit), RetainedBatchCount: configuration.RetainedBatchCount, ReplayBatchCount: configuration.ReplayBatchCount,
 	}
 	options.Token, apiTLS, err = loadGatewayAPICredentials(configuration)

@@ -35,6 +35,8 @@ type GatewayConfig struct {
 	// Priority is relative to that of a node on the same host.
 	Priority priority.Level `toml:"priority"`
 
+	// HasLanes is that of gateway.Config.
+	HasLanes bool `toml:"lanes,omitempty"`
 	// PeerListenAddress defaults to the port of PeerAddress on all interfaces.
 	PeerListenAddress  string `toml:"peer_listen_address,omitempty"`
 	APICertificateFile string `toml:"api_tls_certificate_file,omitempty"`

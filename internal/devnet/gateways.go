@@ -25,10 +25,11 @@ func (member Member) GetGatewayConfigFile() string {
 }
 
 // CreateGatewayFiles configures the gateway of member i to listen on addresses[i], with its node's token and no upload limit.
-func (manifest *Manifest) CreateGatewayFiles(addresses []Addresses) error {
+func (manifest *Manifest) CreateGatewayFiles(addresses []Addresses, hasLanes bool) error {
 	// The first member's file is written last, so its existence implies the others'.
 	for index, member := range slices.Backward(manifest.Members) {
 		gateway := config.NewGatewayConfig()
+		gateway.HasLanes = hasLanes
 		gateway.NodeURL, gateway.GenesisFile = member.APIURL, filepath.Join("..", config.GenesisFileName)
 		gateway.NodeTokenFile, gateway.TokenFile, gateway.MaxUploadMbit = config.TokenFileName, config.TokenFileName, 0
 		gateway.APIAddress, gateway.PeerAddress, gateway.PeerListenAddress = addresses[index].API, addresses[index].Peer, addresses[index].Peer

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -54,6 +55,8 @@ type firm struct {
 	nodeDelay atomic.Int64
 	// listenAddress, unless it is empty, replaces config.PeerAddress for both listeners.
 	listenAddress string
+	// wrapPeerListener may be nil.
+	wrapPeerListener func(net.Listener) net.Listener
 	// fenceDelay is that of its next fakeNode.
 	fenceDelay time.Duration
 	// stopRun is nil while the gateway is down, and exited receives the result of gateway.Run.
@@ -73,6 +76,7 @@ type clusterOptions struct {
 	seed           uint64
 	editParameters func(*protocol.Parameters)
 	edits          []testnet.Edit
+	hasLanes       bool
 }
 
 func buildParameters() protocol.Parameters {
@@ -94,8 +98,9 @@ func runCluster(t *testing.T, options clusterOptions, test func(*cluster)) {
 		for member := range c.chain.sets[len(options.edits)].Verifier.MemberSet.NextMemberID {
 			added := &firm{cluster: c, member: member, config: gateway.Config{
 				DataDirectory: t.TempDir(), PeerAddress: fmt.Sprintf("peer%d:1", member), BootstrapAddresses: []string{"peer0:1", "peer1:1", "peer2:1"}, Token: token,
-				Logger:  slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("gateway", member),
-				Testing: gateway.TestOptions{DialContext: c.network.dialAddress, SegmentSize: 16 << 10},
+				HasLanes: options.hasLanes,
+				Logger:   slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("gateway", member),
+				Testing:  gateway.TestOptions{DialContext: c.network.dialAddress, SegmentSize: 16 << 10},
 			}}
 			c.firms = append(c.firms, added)
 			t.Cleanup(added.stopGateway)
@@ -116,6 +121,9 @@ func (f *firm) startGateway() {
 	config.Node, node.firstBatch, node.lastBatch, node.missedBatch = node, &f.firstNodeBatch, f.lastNodeBatch, f.missedNodeBatch
 	node.delay, node.fenceDelay = &f.nodeDelay, f.fenceDelay
 	config.APIListener, config.PeerListener = f.network.openListener("api."+f.getListenAddress()), f.network.openListener(f.getListenAddress())
+	if f.wrapPeerListener != nil {
+		config.PeerListener = f.wrapPeerListener(config.PeerListener)
+	}
 	ctx, cancel := context.WithCancel(f.Context())
 	f.stopRun, f.exited = cancel, make(chan error, 1)
 	go func() { f.exited <- gateway.Run(ctx, config) }()

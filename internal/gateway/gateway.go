@@ -29,6 +29,7 @@ import (
 	"laketon.example/laketon/internal/gateway/fetch"
 	"laketon.example/laketon/internal/gateway/httpapi"
 	"laketon.example/laketon/internal/gateway/leader"
+	"laketon.example/laketon/internal/gateway/mesh"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/queue"
 	"laketon.example/laketon/internal/gateway/reader"
@@ -64,6 +65,10 @@ type Config struct {
 	BootstrapAddresses []string
 	// Token is the bearer token of the gateway's API.
 	Token string
+	// HasLanes selects lanes as the data plane, which all gateways of a network must do alike. Each member then broadcasts its own
+	// entries, which multiplies the throughput, and a failover needs no operator. It is off because a gateway cannot yet carry
+	// pending entries across the change. Turn it on for a new network. See journal/decisions/lanes-on-sockets.md.
+	HasLanes bool
 	// MaxUploadMbit limits the batches that this member leads, and the traffic to peers that catch up. 0 is unlimited.
 	MaxUploadMbit int
 	// RetainedBatchCount counts sealed batches. 0 selects DefaultRetainedBatchCount.
@@ -87,6 +92,7 @@ type TestOptions struct {
 	DialContext                 func(ctx context.Context, network, address string) (net.Conn, error)
 	AlterProposal               func(*leader.Proposal)
 	WrapHandler                 func(peer.Route, peer.Handler) peer.Handler
+	FilterFrame                 func(receiver protocol.MemberID, frame *mesh.Frame) *mesh.Frame
 	RunExtraRole                func(context.Context, *core.Services)
 	AlwaysRelays                bool
 	MaxPendingSize, MaxKeyCount int
@@ -121,6 +127,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		UploadBytesPerSecond: cmp.Or(float64(config.MaxUploadMbit)*1e6/8, math.Inf(1)),
 		Chain:                &chain.Chain{Node: signing}, Signing: signing, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
 	}}
+	gateway.HasLanes, gateway.Pacer = config.HasLanes, mesh.NewPacer(gateway.UploadBytesPerSecond)
 	stopRequest, requestStop := context.WithCancel(lifetime)
 	gateway.stopRequest, gateway.stopGateway = stopRequest, stop
 	defer context.AfterFunc(ctx, func() {
@@ -232,7 +239,9 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	role := peer.RoleActive
 	gateway.processID = peer.NewProcessID(latest.Number)
 	gateway.initialProcessID = gateway.processID
-	if record := gateway.identity.record; record != nil && record.Role != peer.RoleActive {
+	if record := gateway.identity.record; gateway.HasLanes {
+		role = peer.RoleDrained // A standby must not take the route from the active gateway.
+	} else if record != nil && record.Role != peer.RoleActive {
 		gateway.processID = peer.NewProcessID(record.GetStartBatch()) // Its pending entries keep their rank.
 	} else if record == nil && gateway.order.successor != nil && gateway.order.startBatch > 0 {
 		gateway.processID, role = peer.NewProcessID(gateway.order.startBatch), peer.RoleDraining
@@ -285,11 +294,18 @@ func (gateway *gateway) findFormerIDEndBatch() uint64 {
 
 func (gateway *gateway) openStores() (err error) {
 	config, testing, formerIDEndBatch := &gateway.config, &gateway.config.Testing, gateway.findFormerIDEndBatch()
-	if gateway.Queue, err = queue.Open(queue.Options{
+	queueOptions := queue.Options{
 		Directory: config.DataDirectory, Member: gateway.Member, ReportFailure: func(err error) { gateway.ReportFailure(core.OperationDisk, err) },
 		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
 		MinKeyFloorBatch: max(gateway.findReplacementBatch(), formerIDEndBatch), HasFormerMemberID: formerIDEndBatch > 0,
-	}); err != nil {
+	}
+	if config.HasLanes {
+		if err := checkNoPendingEntries(queueOptions); err != nil {
+			return err
+		}
+		queueOptions.InMemory = true
+	}
+	if gateway.Queue, err = queue.Open(queueOptions); err != nil {
 		return fmt.Errorf("open the queue: %w", err)
 	}
 	gateway.closers = append(gateway.closers, gateway.Queue.Close)
@@ -329,9 +345,8 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	} else if err := gateway.loadPeerRecords(); err != nil {
 		return err
 	}
-	gateway.applyOrderState()
 	gateway.closers = append(gateway.closers, func() error { services.Peers.CloseConnections(); return nil })
-	fetcher, batchLeader := fetch.NewFetcher(services, config.Testing.AlwaysRelays), leader.NewLeader(services, config.Testing.AlterProposal)
+	fetcher := fetch.NewFetcher(services, config.Testing.AlwaysRelays)
 	fetcher.SkipsPrunedBatches, services.Chain.FetchPruned = config.SkipsPrunedBatches, fetcher.FetchCertificate
 	streamReader := &reader.Reader{
 		Services: services, Fetcher: fetcher, DiscardPending: config.DiscardPending, ReplayBatchCount: cmp.Or(config.ReplayBatchCount, reader.DefaultReplayBatchCount),
@@ -342,25 +357,23 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	storer.RegisterHandlers(services, fetcher, gateway.server.BuildProof)
 	gateway.server.FetchProof, gateway.server.Entries = fetcher.FetchProof, services.Queue
 	services.RegisterGauges()
-	services.AwaitsPredecessor.Store(true)
-	services.IsSuperseded.Store(gateway.identity.record.Role != peer.RoleActive)
 	gateway.server.SetStartError(errors.New("reading the final keys from the stored batches"))
+	if config.HasLanes {
+		driver, err := gateway.startLanes(ctx)
+		if err != nil {
+			return err
+		}
+		streamReader.Lanes = driver
+	} else {
+		gateway.startRuns(ctx)
+	}
 
 	services.Goroutines.Go(func() { services.Peers.ServePeers(ctx, config.PeerListener) })
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
 	services.Goroutines.Go(func() { services.Peers.StoreRecords(ctx) })
 	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
-	gateway.reportsStop.Store(true)
-	services.Goroutines.Go(func() {
-		defer gateway.stopGateway()
-		gateway.renewRecords(gateway.stopRequest)
-		gateway.reportStop(ctx)
-	})
 	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
-	services.Goroutines.Go(func() { services.TrackCongestion(ctx) })
-	services.Goroutines.Go(func() { batchLeader.LeadBatches(ctx) })
-	services.Goroutines.Go(func() { sender.SendRuns(ctx, services) })
 	if runRole := config.Testing.RunExtraRole; runRole != nil {
 		services.Goroutines.Go(func() { runRole(ctx, services) })
 	}
@@ -371,6 +384,23 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	}
 	gateway.server.SetStartError(nil)
 	return streamReader.ReadBatches(ctx)
+}
+
+// startRuns starts the data plane in which each member sends its entries to the leader. It precedes the peers' server.
+func (gateway *gateway) startRuns(ctx context.Context) {
+	services, batchLeader := gateway.Services, leader.NewLeader(gateway.Services, gateway.config.Testing.AlterProposal)
+	gateway.applyOrderState()
+	services.AwaitsPredecessor.Store(true)
+	services.IsSuperseded.Store(gateway.identity.record.Role != peer.RoleActive)
+	gateway.reportsStop.Store(true)
+	services.Goroutines.Go(func() {
+		defer gateway.stopGateway()
+		gateway.renewRecords(gateway.stopRequest)
+		gateway.reportStop(ctx)
+	})
+	services.Goroutines.Go(func() { services.TrackCongestion(ctx) })
+	services.Goroutines.Go(func() { batchLeader.LeadBatches(ctx) })
+	services.Goroutines.Go(func() { sender.SendRuns(ctx, services) })
 }
 
 func (gateway *gateway) passFence(ctx context.Context) {

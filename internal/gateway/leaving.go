@@ -23,6 +23,11 @@ func (gateway *gateway) watchMembership(ctx context.Context) {
 		if gateway.Batches.WaitForBatch(ctx, lastRunBatch) != nil {
 			return
 		}
+		if gateway.HasLanes {
+			gateway.Queue.EndWaits(fmt.Errorf("%w: only another member's stream shows which of its entries batches %d to %d have delivered",
+				core.ErrMemberLeaving, lastRunBatch+1, handoverBatch))
+			return
+		}
 		gateway.Queue.EndWaits(fmt.Errorf("%w: batch %d was the last that could deliver its entries", core.ErrMemberLeaving, lastRunBatch))
 		if droppedCount := len(gateway.Queue.GetSnapshot().Pending); droppedCount > 0 {
 			gateway.Logger.Error("pending entries will never be final; GET /v1/queue lists them", "dropped_count", droppedCount)

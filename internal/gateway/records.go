@@ -104,18 +104,14 @@ func (gateway *gateway) renewRecords(ctx context.Context) {
 
 // detectLaterRecord asks the peers before this process signs, because the data directory may be a backup, or may not show that it was superseded.
 func (gateway *gateway) detectLaterRecord(ctx context.Context) {
-	stored, period := *gateway.identity.record, gateway.Chain.GetLatest().Parameters.GetPeriod()
+	stored := *gateway.identity.record
 	if gateway.order.isSole || gateway.config.AbandonsEarlierGateways || gateway.identity.isUnchecked && gateway.confirmReleasedRecord(ctx) {
 		gateway.Peers.AcceptEmptyAnswers()
 	}
 	if gateway.hasPublished() || stored.Role != peer.RoleActive {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, refreshPeriodCount*period)
-	defer cancel()
-	for ctx.Err() == nil && gateway.Peers.FindOwnRecords().Active == stored && !gateway.Peers.RefreshOwnRecords(ctx) {
-		channels.WaitForDelay(ctx, period/10)
-	}
+	gateway.waitForOwnRecords(ctx, stored)
 	active := gateway.Peers.FindOwnRecords().Active
 	if active == stored && stored.GetStartBatch() <= gateway.order.settledBatch && gateway.Peers.CountPeers() > 0 {
 		// A peer of commit a5c6ce3f shows a later gateway only by refusing this record, and forgets that one at the next record.

@@ -191,6 +191,11 @@ func (chain *Chain) IsOpen(batch *Batch) bool {
 	return batch.Parameters.HasGateway() && chain.GetLatestNumber() < batch.GetRecordingBatch()
 }
 
+// IsRecent reports whether batch was decided by one of the last three headers, so that peers still serve its single chunks.
+func (chain *Chain) IsRecent(batch *Batch) bool {
+	return chain.GetLatestNumber() <= batch.GetRecordingBatch()+2
+}
+
 // CheckOpen returns nil if batch is open.
 func (chain *Chain) CheckOpen(batch *Batch) error {
 	if !chain.IsOpen(batch) {

@@ -153,6 +153,12 @@ func (store *Store[Chunk]) ReadChunk(id protocol.Hash) (*Chunk, error) {
 	}
 }
 
+// HasChunk reports whether a chunk is stored, without reading it.
+func (store *Store[Chunk]) HasChunk(id protocol.Hash) bool {
+	decoded, number := store.locateChunk(id)
+	return decoded != nil || number > 0
+}
+
 func (store *Store[Chunk]) locateChunk(id protocol.Hash) (decoded *Chunk, number uint64) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()

@@ -2,6 +2,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/mesh"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/queue"
 	"laketon.example/laketon/internal/gateway/store"
@@ -41,11 +43,17 @@ var (
 	ErrStopping      = errors.New("the gateway is stopping")
 )
 
+// ErrNoLane is the refusal of a new key while the gateway does not hold its member's lane.
+var ErrNoLane = errors.New("the gateway takes no entries")
+
 // Services is safe for concurrent use. Its exported fields do not change once a role has started.
 type Services struct {
 	Member protocol.MemberID
 	// UploadBytesPerSecond is the gateway's share of the uplink. It may be infinite.
 	UploadBytesPerSecond float64
+	// HasLanes selects the data plane. Only lanes use Pacer.
+	HasLanes bool
+	Pacer    *mesh.Pacer
 
 	Chain *chain.Chain
 	// Signing is the Node of Chain.
@@ -75,6 +83,8 @@ type Services struct {
 	HoldsRuns atomic.Bool
 	// OrderRefusal is nil unless an earlier gateway of Member, whose entries must come first, is silent or delivers none.
 	OrderRefusal atomic.Pointer[error]
+	// ReceivesChunks is set while peers send their chunks to this gateway, and not to another one of Member.
+	ReceivesChunks atomic.Bool
 	// RetainingHandoverBatch is the latest scheduled handover that is known to keep Member.
 	RetainingHandoverBatch atomic.Uint64
 	// LastRunBatch is the last batch that can deliver entries of Member, or nil unless that is leaving.
@@ -129,6 +139,18 @@ func (services *Services) ReadState(batch uint64) (*stream.State, error) {
 		return nil, err
 	}
 	return &outcome.State, nil
+}
+
+// SealBatch submits the seal of a batch that Member leads, and repeats a failed request while the batch is open.
+func (services *Services) SealBatch(ctx context.Context, batch *chain.Batch, digest protocol.Hash, availability *protocol.Availability) (err error) {
+	services.RetryOperation(ctx, OperationNode, func() error {
+		if err = services.Chain.Node.SubmitSeal(ctx, batch.Number, digest, availability); services.Chain.IsOpen(batch) {
+			return err
+		}
+		return nil
+	})
+	services.Metrics.LeadDuration.Observe(time.Since(batch.ReceivedAt).Seconds())
+	return cmp.Or(err, ctx.Err())
 }
 
 // ReportFailure counts a failure of operation, and logs it unless that was done recently. It ignores nil, and the errors of a shutdown.

@@ -22,6 +22,7 @@ const (
 	OperationFetch   Operation = "fetch"
 	OperationDisk    Operation = "disk"
 	OperationRestore Operation = "restore"
+	OperationReceive Operation = "receive"
 )
 
 // Metrics holds one gateway's Prometheus collectors.
@@ -55,7 +56,9 @@ func NewMetrics() *Metrics {
 		LeadDuration:     newHistogram("lead_duration_seconds", "Time from the certificate of a batch that this member leads until the node has its seal."),
 		ApplyDelay:       newHistogram("apply_delay_seconds", "Time from learning that a batch is final until it is in the stream."),
 	}
-	for _, operation := range []Operation{OperationNode, OperationSend, OperationLead, OperationStore, OperationFetch, OperationDisk, OperationRestore} {
+	for _, operation := range []Operation{
+		OperationNode, OperationSend, OperationLead, OperationStore, OperationFetch, OperationDisk, OperationRestore, OperationReceive,
+	} {
 		metrics.failures.WithLabelValues(string(operation))
 	}
 	return metrics

@@ -43,6 +43,12 @@ func (monitor *SigningMonitor) SignForGateway(ctx context.Context, kind protocol
 	return signature, err
 }
 
+func (monitor *SigningMonitor) hasEverSigned() bool {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return monitor.hasSigned
+}
+
 // checkSignatures returns nil if the node has signed for this process, and has not failed to for maxDuration since.
 // A peer can cause single failures, but each honest leader's shard ends the series.
 func (monitor *SigningMonitor) checkSignatures(maxDuration time.Duration) error {
@@ -54,6 +60,12 @@ func (monitor *SigningMonitor) checkSignatures(maxDuration time.Duration) error 
 		return errNoSignature
 	}
 	return nil
+}
+
+// HasSigningFailed reports whether the node has refused every signature for MaxLagBatchCount periods.
+func (services *Services) HasSigningFailed() bool {
+	err := services.Signing.checkSignatures(MaxLagBatchCount * services.Chain.GetLatest().Parameters.GetPeriod())
+	return err != nil && services.Signing.hasEverSigned()
 }
 
 // CheckProgress returns nil if an entry that the gateway takes now can become final, and otherwise why it is catching up.

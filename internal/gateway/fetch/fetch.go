@@ -53,6 +53,7 @@ type Fetcher struct {
 	// medianShardLatency is the time.Duration in which the last batch got half of its shards.
 	medianShardLatency atomic.Int64
 	relayLatencies     relayLatencies
+	transfers          transferTable
 
 	mutex      sync.Mutex
 	prefetches map[uint64]*prefetch
@@ -208,14 +209,21 @@ func fetchFromAny[Answer any, Pointer codec.Pointer[Answer]](
 	return newAnyQuery(fetcher, route, batch, maxSize, timeout, verifyAnswer).collectAnswer(ctx, fetcher)
 }
 
-// newAnyQuery returns a query of the present members, and then of those that have left since batch, which may be its only holders.
+// newAnyQuery is newMemberQuery for an answer that has a canonical encoding.
 func newAnyQuery[Answer any, Pointer codec.Pointer[Answer]](
 	fetcher *Fetcher, route peer.Route, batch uint64, maxSize int, timeout time.Duration, verifyAnswer func(Pointer) error,
 ) query[Pointer] {
+	created := newMemberQuery[Pointer](fetcher, route, batch, maxSize, timeout)
+	created.verifyAnswer = newAnswerDecoder(verifyAnswer)
+	return created
+}
+
+// newMemberQuery returns a query of the present members, and then of those that have left since batch, which may be its only holders.
+func newMemberQuery[Answer any](fetcher *Fetcher, route peer.Route, batch uint64, maxSize int, timeout time.Duration) query[Answer] {
 	trust := fetcher.Chain.Node.GetTrustStore()
-	created := query[Pointer]{
+	created := query[Answer]{
 		set: trust.GetLatestVerifier().MemberSet, route: route, batch: batch, answerCount: 1,
-		maxAnswerSize: maxSize, hedgeDelay: timeout / batchHedgeDivisor, timeout: timeout, verifyAnswer: newAnswerDecoder(verifyAnswer),
+		maxAnswerSize: maxSize, hedgeDelay: timeout / batchHedgeDivisor, timeout: timeout,
 	}
 	for _, handover := range slices.Backward(trust.ListHandovers()) {
 		if handover.Certificate.Header.Batch < batch {

@@ -73,6 +73,15 @@ type query[Answer any] struct {
 	medianLatency *atomic.Int64
 }
 
+// listMembers returns the members to ask, in order.
+func (query query[Answer]) listMembers(fetcher *Fetcher) []protocol.MemberID {
+	members := append(fetcher.latencies.sortMembers(query.set, fetcher.Member), query.formerMembers...)
+	if index := slices.Index(members, fetcher.Member); index > 0 {
+		members[0], members[index] = members[index], members[0] // All other members may refuse a former member's superseded gateway.
+	}
+	return members
+}
+
 // collectAnswers replaces each failed request at once. Its error is that of summarizeFailures.
 func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher) (answers []Answer, err error) {
 	type reply struct {
@@ -83,10 +92,7 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTime := time.Now()
-	unasked := append(fetcher.latencies.sortMembers(query.set, fetcher.Member), query.formerMembers...)
-	if index := slices.Index(unasked, fetcher.Member); index > 0 {
-		unasked[0], unasked[index] = unasked[index], unasked[0] // All other members may refuse a former member's superseded gateway.
-	}
+	unasked := query.listMembers(fetcher)
 	requestCount := min(len(unasked), cmp.Or(query.maxRequestCount, len(unasked)))
 	unasked, replies := unasked[:requestCount], make(chan reply, requestCount)
 	askMembers := func(count int) {

@@ -195,7 +195,9 @@ func (server *Server) queueEntries(ctx context.Context, body *meteredBody, submi
 
 // getQueuedStatus returns the status of each entry that is in the queue after this call.
 func (server *Server) getQueuedStatus() string {
-	if server.GetState() == document.GatewayLeft && !server.Queue.HasMissingEntries() {
+	if hasLeft := server.GetState() == document.GatewayLeft; hasLeft && server.HasLanes {
+		return document.EntryUndecided // The last batches of its member set can deliver its chunks, and it does not learn their outcome.
+	} else if hasLeft && !server.Queue.HasMissingEntries() {
 		return document.EntryDropped
 	} else if server.IsFormerMember() || !server.HasPassedFence() && server.IsStreamBlocked() {
 		return document.EntryUndecided

@@ -52,6 +52,7 @@ var problemTypes = map[error]document.ProblemType{
 	queue.ErrNotPending:         document.ProblemNotFinal,
 	core.ErrSuperseded:          document.ProblemSuperseded,
 	core.ErrMemberLeaving:       document.ProblemMemberLeaving,
+	core.ErrNoLane:              document.ProblemCatchingUp,
 	core.ErrStopping:            document.ProblemCatchingUp,
 	store.ErrDamaged:            document.ProblemCatchingUp,
 	store.ErrPruned:             document.ProblemBatchPruned,

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"slices"
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
@@ -146,22 +147,30 @@ func NewChunk(header *Header, signature protocol.Signature, content []byte) (*Ch
 	return chunk, nil
 }
 
-// DecodeChunk is [NewChunk] for the result of [Chunk.Encode]. It retains encoded.
-func DecodeChunk(encoded []byte) (*Chunk, error) {
+// DecodeChunkHeader returns the header of the result of [Chunk.Encode], without reading its content.
+func DecodeChunkHeader(encoded []byte) (*Header, error) {
 	if len(encoded) < ChunkOverhead {
 		return nil, fmt.Errorf("%w: chunk has %d bytes, expected at least %d", protocol.ErrMalformed, len(encoded), ChunkOverhead)
 	}
 	header := new(Header)
-	if err := codec.Decode(encoded[:HeaderSize], header); err != nil {
+	return header, codec.Decode(encoded[:HeaderSize], header)
+}
+
+// DecodeChunk is [NewChunk] for the result of [Chunk.Encode]. It retains encoded.
+func DecodeChunk(encoded []byte) (*Chunk, error) {
+	header, err := DecodeChunkHeader(encoded)
+	if err != nil {
 		return nil, err
 	}
 	return NewChunk(header, protocol.Signature(encoded[HeaderSize:]), encoded[ChunkOverhead:])
 }
 
 // Encode returns the header, the signature and the content.
-func (chunk *Chunk) Encode() []byte {
-	encoded := codec.Append(make([]byte, 0, ChunkOverhead+len(chunk.Content)), chunk.Header)
-	return append(append(encoded, chunk.Signature[:]...), chunk.Content...)
+func (chunk *Chunk) Encode() []byte { return slices.Concat(chunk.EncodeParts()...) }
+
+// EncodeParts returns slices whose concatenation is the result of Encode, without a copy of Content.
+func (chunk *Chunk) EncodeParts() [][]byte {
+	return [][]byte{append(codec.Append(make([]byte, 0, ChunkOverhead), chunk.Header), chunk.Signature[:]...), chunk.Content}
 }
 
 // VerifySignature returns nil if the header's own ChunkKey has signed chunk. Only the lane's state shows whether that key is valid.

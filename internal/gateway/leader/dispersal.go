@@ -3,8 +3,6 @@ package leader
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
 
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/entry"
@@ -58,21 +56,21 @@ func (leader *Leader) disperseShards(proposal *Proposal) (*protocol.Availability
 			replies <- reply{protocol.MemberShare{SignerIndex: index, Share: share}, err}
 		})
 	}
-	shares := shareSet{batch: proposal.Batch, digest: proposal.Descriptor.ComputeDigest()}
-	threshold, lastErr := protocol.ComputeStorerThreshold(proposal.Batch.Verifier.GetMemberCount()), protocol.ErrInvalidSignature
+	shares := chain.ShareSet{Batch: proposal.Batch, Digest: proposal.Descriptor.ComputeDigest()}
+	lastErr := protocol.ErrInvalidSignature
 	for range proposal.Shards {
 		if reply := <-replies; reply.err != nil {
 			lastErr = reply.err
 		} else {
-			shares.unverified = append(shares.unverified, reply.share)
+			shares.AddShare(reply.share)
 		}
 		if len(replies) == 0 {
-			if availability := shares.aggregateShares(threshold); availability != nil {
+			if availability := shares.AggregateShares(); availability != nil {
 				return availability, nil
 			}
 		}
 	}
-	return nil, fmt.Errorf("storerCount=%d, expected at least %d; last failure: %w", len(shares.valid)+len(shares.unverified), threshold, lastErr)
+	return nil, fmt.Errorf("storerCount=%d, expected at least %d; last failure: %w", shares.CountShares(), shares.GetThreshold(), lastErr)
 }
 
 func (leader *Leader) sendShard(proposal *Proposal, index int) (share protocol.VoteShare, err error) {
@@ -83,39 +81,4 @@ func (leader *Leader) sendShard(proposal *Proposal, index int) (share protocol.V
 	answer, err := leader.Peers.CallMember(ctx, batch.Verifier.MemberSet.Members[index].ID, peer.PutShard, batch.Number, encoded, len(share))
 	copy(share[:], answer)
 	return share, err
-}
-
-// shareSet holds the storage signatures of one digest.
-type shareSet struct {
-	batch             *chain.Batch
-	digest            protocol.Hash
-	valid, unverified []protocol.MemberShare
-}
-
-// aggregateShares returns the certificate of at least threshold shares, or nil. It verifies single shares, in parallel, only if their sum is invalid.
-func (set *shareSet) aggregateShares(threshold int) *protocol.Availability {
-	addShares := func(shares ...protocol.MemberShare) (*protocol.Availability, bool) {
-		return set.batch.Verifier.AggregateAvailability(set.batch.Number, set.digest, shares)
-	}
-	if len(set.valid)+len(set.unverified) < threshold {
-		return nil
-	}
-	if availability, isValid := addShares(slices.Concat(set.valid, set.unverified)...); isValid {
-		return availability
-	} else if len(set.unverified) == 0 {
-		return nil
-	}
-	isValid := make([]bool, len(set.unverified))
-	var workers sync.WaitGroup
-	for index, share := range set.unverified {
-		workers.Go(func() { _, isValid[index] = addShares(share) })
-	}
-	workers.Wait()
-	for index, share := range set.unverified {
-		if isValid[index] {
-			set.valid = append(set.valid, share)
-		}
-	}
-	set.unverified = nil
-	return set.aggregateShares(threshold)
 }

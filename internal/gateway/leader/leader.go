@@ -118,14 +118,7 @@ func (leader *Leader) leadBatch(collection *collection) error {
 	if err := cmp.Or(err, <-saved); err != nil {
 		return err
 	}
-	leader.RetryOperation(ctx, core.OperationNode, func() error {
-		if err = leader.Chain.Node.SubmitSeal(ctx, batch.Number, proposal.Descriptor.ComputeDigest(), availability); leader.Chain.IsOpen(batch) {
-			return err
-		}
-		return nil
-	})
-	leader.Metrics.LeadDuration.Observe(time.Since(batch.ReceivedAt).Seconds())
-	return cmp.Or(err, ctx.Err())
+	return leader.SealBatch(ctx, batch, proposal.Descriptor.ComputeDigest(), availability)
 }
 
 // computeCapacity returns the size of the content whose shards the uplink and the network carry in time. The largest entry always fits.

@@ -128,12 +128,14 @@ func (mesh *Mesh) SendFrame(member protocol.MemberID, frame *Frame) {
 	}
 }
 
-// BroadcastFrame queues frame for every peer.
-func (mesh *Mesh) BroadcastFrame(frame *Frame) {
+// DropFrames empties the queue of member for class.
+func (mesh *Mesh) DropFrames(member protocol.MemberID, class Class) {
 	mesh.mutex.RLock()
 	defer mesh.mutex.RUnlock()
-	for _, links := range mesh.links {
-		links[frame.Class].enqueueFrame(frame)
+	if links, exists := mesh.links[member]; exists {
+		for _, isDropped := links[class].dequeueFrame(); isDropped; _, isDropped = links[class].dequeueFrame() {
+			links[class].metrics.droppedFrames.Inc()
+		}
 	}
 }
 

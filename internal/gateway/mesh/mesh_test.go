@@ -103,6 +103,11 @@ func startMesh(t *testing.T, bytesPerSecond float64) (*mesh.Mesh, [2]*testPeer) 
 	return sender, peers
 }
 
+func sendToBoth(sender *mesh.Mesh, frame *mesh.Frame) {
+	sender.SendFrame(0, frame)
+	sender.SendFrame(1, frame)
+}
+
 func buildFrame(class mesh.Class, frameType uint8, size int) *mesh.Frame {
 	return &mesh.Frame{Class: class, Type: frameType, Parts: [][]byte{make([]byte, size)}}
 }
@@ -114,7 +119,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 		sizes := []int{0, 1, 1000, 65531, 65536, 1 << 20, 3}
 		for index, size := range sizes {
 			body := bytes.Repeat([]byte{byte(index)}, size)
-			sender.BroadcastFrame(&mesh.Frame{Class: mesh.Bulk, Type: uint8(index), Parts: [][]byte{body[:size/3], nil, body[size/3:]}})
+			sendToBoth(sender, &mesh.Frame{Class: mesh.Bulk, Type: uint8(index), Parts: [][]byte{body[:size/3], nil, body[size/3:]}})
 		}
 		for _, peer := range peers {
 			for index, size := range sizes {
@@ -132,7 +137,7 @@ func TestControlOvertakesPacedBulk(t *testing.T) {
 		const bytesPerSecond, size = 1e6, 900_000
 		sender, peers := startMesh(t, bytesPerSecond)
 		startTime := time.Now()
-		sender.BroadcastFrame(buildFrame(mesh.Bulk, 1, size))
+		sendToBoth(sender, buildFrame(mesh.Bulk, 1, size))
 		time.Sleep(100 * time.Millisecond)
 		sender.SendFrame(0, buildFrame(mesh.Control, 2, size))
 		require.Equal(t, uint8(2), (<-peers[0].frames).frameType)
@@ -150,7 +155,7 @@ func TestPeerThatStopsReadingDelaysNoOtherAndGetsOnlyRecentFrames(t *testing.T) 
 		const frameCount = 8
 		sender, peers := startMesh(t, math.Inf(1))
 		for index := range uint8(frameCount) {
-			sender.BroadcastFrame(buildFrame(mesh.Bulk, index, 1<<17))
+			sendToBoth(sender, buildFrame(mesh.Bulk, index, 1<<17))
 			require.Equal(t, index, (<-peers[1].frames).frameType)
 			time.Sleep(time.Second + time.Millisecond)
 		}

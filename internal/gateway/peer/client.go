@@ -208,6 +208,9 @@ func (network *Network) performCall(ctx context.Context, transport *http.Transpo
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode == http.StatusOK {
+		if handleInput, isSet := ctx.Value(inputHandlerKey{}).(func()); isSet {
+			return readBody(observedReader{response.Body, handleInput}, int(response.ContentLength), maxAnswerSize)
+		}
 		return readBody(response.Body, int(response.ContentLength), maxAnswerSize)
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize))
@@ -219,6 +222,24 @@ func (network *Network) performCall(ctx context.Context, transport *http.Transpo
 		return nil, errors.Join(superseded, network.directory.addRecord(superseded.active))
 	}
 	return nil, fmt.Errorf("refused by %s: %q", address, reason)
+}
+
+type inputHandlerKey struct{}
+
+// WithInputHandler returns a context under which CallMember calls handleInput whenever a part of the answer has arrived.
+func WithInputHandler(ctx context.Context, handleInput func()) context.Context {
+	return context.WithValue(ctx, inputHandlerKey{}, handleInput)
+}
+
+type observedReader struct {
+	io.Reader
+	handleInput func()
+}
+
+// Read implements [io.Reader].
+func (reader observedReader) Read(buffer []byte) (int, error) {
+	defer reader.handleInput()
+	return reader.Reader.Read(buffer)
 }
 
 func readBody(body io.Reader, size, maxSize int) ([]byte, error) {

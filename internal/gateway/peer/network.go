@@ -46,7 +46,7 @@ var (
 	GetShard = Route{http.MethodGet, "shards"}
 	// GetContent returns the content of an open batch from a relay.
 	GetContent = Route{http.MethodGet, "contents"}
-	// GetBatch returns an erasure.Body.
+	// GetBatch returns a record, as stream.DecodeRecord reads it.
 	GetBatch = Route{http.MethodGet, "batches"}
 	// GetState returns a stream.SealedState.
 	GetState = Route{http.MethodGet, "states"}

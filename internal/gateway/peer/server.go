@@ -32,6 +32,8 @@ type Request struct {
 	Batch  uint64
 	// BodySize is negative if the sender has not stated it.
 	BodySize int
+	// PaceAnswer, if the handler sets it, precedes the write of each part of the answer to a peer, of at most 64 KiB.
+	PaceAnswer func(size int) error
 
 	body     io.Reader
 	releases []func()
@@ -80,7 +82,7 @@ func (network *Network) ServePeers(ctx context.Context, listener net.Listener) {
 			parsed := &Request{BodySize: int(request.ContentLength), body: request.Body}
 			defer parsed.runReleases()
 			answer, err := network.serveRequest(route, parsed, response, request)
-			writeAnswer(response, answer, err)
+			writeAnswer(response, answer, parsed.PaceAnswer, err)
 		})
 	}
 	var goroutines sync.WaitGroup
@@ -169,7 +171,7 @@ func (network *Network) serveRequest(route Route, parsed *Request, response http
 	return network.handlers[route](ctx, parsed)
 }
 
-func writeAnswer(response http.ResponseWriter, answer []byte, err error) {
+func writeAnswer(response http.ResponseWriter, answer []byte, paceAnswer func(size int) error, err error) {
 	status := http.StatusOK
 	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
 		status, answer = http.StatusGone, strconv.AppendUint(nil, pruned.FirstBatch, 10)
@@ -185,6 +187,9 @@ func writeAnswer(response http.ResponseWriter, answer []byte, err error) {
 	response.WriteHeader(status)
 	// The timeout for each chunk frees the bulk slot of a peer that has lost this connection.
 	for deadline := time.Now().Add(TransferTimeout); ; {
+		if paceAnswer != nil && paceAnswer(min(len(answer), answerChunkSize)) != nil {
+			return
+		}
 		_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(min(writeTimeout, time.Until(deadline))))
 		size, err := response.Write(answer[:min(len(answer), answerChunkSize)])
 		if answer = answer[size:]; err != nil || len(answer) == 0 {

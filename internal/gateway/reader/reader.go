@@ -12,8 +12,8 @@ import (
 	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
-	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/gateway/fetch"
+	"laketon.example/laketon/internal/gateway/lane"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol"
@@ -26,6 +26,8 @@ const lookaheadCount = 8
 type Reader struct {
 	*core.Services
 	Fetcher *fetch.Fetcher
+	// Lanes is nil unless HasLanes is set.
+	Lanes Lanes
 	// ReplayBatchCount is the minimum number of batches that an empty store replays.
 	ReplayBatchCount uint64
 	// DiscardPending, unless it is nil, receives each pending key whose outcome peers have pruned or that follows a lost entry, and lets the reader discard it.
@@ -70,6 +72,9 @@ func (reader *Reader) followStream(ctx context.Context) error {
 func (reader *Reader) applyBatches(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if reader.Lanes != nil {
+		reader.Lanes.LoadState(ctx)
+	}
 	var loads []chan finalBatch
 	for number := reader.Batches.GetAppliedBatch() + 1; ; number++ {
 		load := make(chan finalBatch, 1)
@@ -89,7 +94,11 @@ func (reader *Reader) applyBatches(ctx context.Context) error {
 				return err
 			}
 		}
-		reader.applyBatch(ctx, final)
+		if applied := reader.completeContent(ctx, &final); applied != nil {
+			reader.applyBatch(ctx, final, applied)
+		} else if final.pruned != nil {
+			return final.pruned
+		}
 	}
 }
 
@@ -108,6 +117,9 @@ func (reader *Reader) retryStep(ctx context.Context, operation core.Operation, a
 func (reader *Reader) loadBatch(ctx context.Context, number uint64) (final finalBatch) {
 	batch, digest, pruned := reader.waitForSeal(ctx, number)
 	if final.batch, final.pruned, final.finalAt = batch, pruned, time.Now(); digest == nil {
+		if reader.Lanes != nil && pruned == nil && ctx.Err() == nil {
+			reader.Lanes.HandleFinalBatch(number, nil)
+		}
 		return final
 	}
 	var timeout time.Duration
@@ -115,7 +127,12 @@ func (reader *Reader) loadBatch(ctx context.Context, number uint64) (final final
 		// Only an attempt that has timed out suggests a slow link. A longer timeout also lets a silent peer delay the next attempt.
 		startTime := time.Now()
 		timeout = max(timeout, batch.GetRequestTimeout())
-		if final.content, err = reader.Fetcher.FetchContent(ctx, batch, *digest, timeout); time.Since(startTime) >= timeout {
+		if reader.Lanes != nil {
+			final.content, err = reader.fetchCut(ctx, batch, *digest)
+		} else {
+			final.content, err = reader.Fetcher.FetchContent(ctx, batch, *digest, timeout)
+		}
+		if time.Since(startTime) >= timeout {
 			timeout = backoff.DoubleDelay(timeout, 0, peer.TransferTimeout)
 		}
 		if errors.As(err, &final.pruned) {
@@ -147,21 +164,20 @@ func (reader *Reader) findSeal(ctx context.Context, number uint64) (batch *chain
 	return batch, digest, err
 }
 
-func (reader *Reader) applyBatch(ctx context.Context, final finalBatch) {
-	outcome, deliveries := reader.Batches.GetState().ApplyBatch(final.batch.Verifier.MemberSet, final.batch.Header, final.content)
-	var body *erasure.Body
-	if final.content != nil {
-		body = final.content.Body
-	}
+func (reader *Reader) applyBatch(ctx context.Context, final finalBatch, applied *lane.Outcome) {
+	outcome, deliveries := reader.Batches.GetState().ApplyContent(final.batch.Verifier.MemberSet, final.batch.Header, final.content, applied)
 	if outcome.IsInvalid {
 		reader.Logger.Warn("leader sealed an invalid batch", "batch", outcome.Batch, "leader", final.batch.Header.Leader, "violation", final.content.Violation)
 	}
-	reader.retryStep(ctx, core.OperationDisk, outcome.Batch-1, func() error {
+	isStored := reader.retryStep(ctx, core.OperationDisk, outcome.Batch-1, func() error {
 		if err := reader.Queue.ApplyBatch(outcome.Batch, deliveries); err != nil {
 			return err
 		}
-		return reader.Batches.AppendBatch(outcome, body, deliveries)
+		return reader.Batches.AppendBatch(outcome, final.content, deliveries)
 	})
+	if isStored && reader.Lanes != nil {
+		reader.Lanes.HandleApplied(applied)
+	}
 	reader.Metrics.Batches.WithLabelValues(string(outcome.GetStatus())).Inc()
 	reader.Metrics.DeliveredEntries.Add(float64(len(deliveries)))
 	reader.Metrics.ApplyDelay.Observe(time.Since(final.finalAt).Seconds())

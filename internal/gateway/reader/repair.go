@@ -7,7 +7,6 @@ import (
 
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
-	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/store"
 	"laketon.example/laketon/internal/gateway/stream"
@@ -78,9 +77,9 @@ func (reader *Reader) repairRange(ctx context.Context, first uint64) error {
 		return fmt.Errorf("repair batch=%d: %w", first, err)
 	}
 	for number := state.Batch + 1; number <= first || errors.Is(reader.Batches.CheckRecords(number), store.ErrDamaged); number++ {
-		outcome, body, err := reader.rebuildBatch(ctx, state)
+		outcome, content, err := reader.rebuildBatch(ctx, state)
 		if err == nil && number >= first {
-			err = reader.Batches.SaveRepair(outcome, body)
+			err = reader.Batches.SaveRepair(outcome, content)
 		}
 		if err != nil {
 			return fmt.Errorf("repair batch=%d: %w", number, err)
@@ -107,19 +106,21 @@ func (reader *Reader) findStateBefore(ctx context.Context, number uint64) (*stre
 	return reader.ReadState(streamStart - 1)
 }
 
-// rebuildBatch makes one attempt to derive the batch after state. body is nil if that is void.
-func (reader *Reader) rebuildBatch(ctx context.Context, state *stream.State) (outcome *stream.Outcome, body *erasure.Body, err error) {
+// rebuildBatch makes one attempt to derive the batch after state. content is nil if that is void.
+func (reader *Reader) rebuildBatch(ctx context.Context, state *stream.State) (outcome *stream.Outcome, content *stream.Content, err error) {
 	batch, digest, err := reader.findSeal(ctx, state.Batch+1)
+	if digest != nil && reader.HasLanes {
+		content, err = reader.fetchCompleteRecord(ctx, state, batch, *digest)
+	} else if digest != nil {
+		content, err = reader.Fetcher.FetchContent(ctx, batch, *digest, batch.GetRequestTimeout())
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	var content *stream.Content
-	if digest != nil {
-		if content, err = reader.Fetcher.FetchContent(ctx, batch, *digest, batch.GetRequestTimeout()); err != nil {
-			return nil, nil, err
-		}
-		body = content.Body
+	applied, err := state.ResolveCut(batch.Verifier.MemberSet, content)
+	if err != nil {
+		return nil, nil, err
 	}
-	outcome, _ = state.ApplyBatch(batch.Verifier.MemberSet, batch.Header, content)
-	return outcome, body, nil
+	outcome, _ = state.ApplyContent(batch.Verifier.MemberSet, batch.Header, content, applied)
+	return outcome, content, nil
 }

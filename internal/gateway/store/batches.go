@@ -12,7 +12,6 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/entry"
-	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -168,17 +167,17 @@ func (batches *Batches) GetSkippedDirectory(firstBatch uint64) string {
 	return filepath.Join(filepath.Dir(batches.repairDirectory), "batches", fmt.Sprint("before-", firstBatch))
 }
 
-// AppendBatch syncs and publishes the batch after the applied one. body is nil if it is void.
-func (batches *Batches) AppendBatch(outcome *stream.Outcome, body *erasure.Body, deliveries []entry.Delivery) error {
+// AppendBatch syncs and publishes the batch after the applied one. content is nil if it is void.
+func (batches *Batches) AppendBatch(outcome *stream.Outcome, content *stream.Content, deliveries []entry.Delivery) error {
 	record := *batches.last.Load()
 	if outcome.Batch != record.Batch+1 {
 		return fmt.Errorf("outcome has batch=%d, expected %d", outcome.Batch, record.Batch+1)
 	}
 	record.Outcome = *outcome
 	var records []segmentlog.Record
-	if body != nil {
+	if content != nil {
 		record.sealedCount++
-		records = append(records, segmentlog.Record{Number: computeBodyNumber(outcome.Batch), Payload: body.Encode()})
+		records = append(records, segmentlog.Record{Number: computeBodyNumber(outcome.Batch), FurtherParts: content.EncodeRecord()})
 	}
 	if err := batches.log.AppendRecords(append(records, segmentlog.Record{Number: computeOutcomeNumber(outcome.Batch), Payload: codec.Encode(&record)})...); err != nil {
 		return err
@@ -242,7 +241,7 @@ func (batches *Batches) readStoredOutcome(batch uint64) (*stream.Outcome, error)
 	return &record.Outcome, codec.Decode(encoded, record)
 }
 
-// ReadBody returns the encoded erasure.Body of an applied, sealed batch.
+// ReadBody returns the record, as stream.DecodeRecord reads it, of an applied, sealed batch.
 func (batches *Batches) ReadBody(batch uint64) ([]byte, error) {
 	outcome, err := batches.ReadOutcome(batch)
 	if err := cmp.Or(batches.CheckRetained(batch), err); err != nil {
@@ -288,11 +287,13 @@ func (batches *Batches) readDeliveries(batch uint64) ([]entry.Delivery, error) {
 	if err != nil {
 		return nil, err
 	}
-	var body erasure.Body
-	if err := codec.Decode(encoded, &body); err != nil {
+	content, err := stream.DecodeRecord(encoded)
+	if err != nil {
 		return nil, err
+	} else if content.Body.Descriptor.IsCut {
+		return stream.ListDeliveries(previous.Cursors, content.Chunks), nil
 	}
-	runs, err := entry.ParseRuns(body.Content)
+	runs, err := entry.ParseRuns(content.Body.Content)
 	return previous.SelectDeliveries(runs), err
 }
 

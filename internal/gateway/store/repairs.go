@@ -10,7 +10,6 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/channels"
-	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/storage/segmentlog"
@@ -66,16 +65,16 @@ func (batches *Batches) CheckRecords(batch uint64) error {
 	return err
 }
 
-// SaveRepair stores an applied batch again. body is nil if it is void.
-func (batches *Batches) SaveRepair(outcome *stream.Outcome, body *erasure.Body) error {
-	saveRecord := func(number uint64, value codec.Value) error {
-		return segmentlog.WriteRecordFile(batches.getRepairPath(number), segmentlog.Record{Number: number, Payload: codec.Encode(value)}, batches.faultHook)
+// SaveRepair stores an applied batch again. content is nil if it is void.
+func (batches *Batches) SaveRepair(outcome *stream.Outcome, content *stream.Content) error {
+	saveRecord := func(number uint64, parts ...[]byte) error {
+		return segmentlog.WriteRecordFile(batches.getRepairPath(number), segmentlog.Record{Number: number, FurtherParts: parts}, batches.faultHook)
 	}
 	err := atomicfile.MakeDirectory(batches.repairDirectory, 0o700)
-	if body != nil {
-		err = cmp.Or(err, saveRecord(computeBodyNumber(outcome.Batch), body))
+	if content != nil {
+		err = cmp.Or(err, saveRecord(computeBodyNumber(outcome.Batch), content.EncodeRecord()...))
 	}
-	return cmp.Or(err, saveRecord(computeOutcomeNumber(outcome.Batch), &outcomeRecord{Outcome: *outcome}))
+	return cmp.Or(err, saveRecord(computeOutcomeNumber(outcome.Batch), codec.Encode(&outcomeRecord{Outcome: *outcome})))
 }
 
 // pruneRepairs deletes the repairs of the records before firstNumber.

@@ -2,6 +2,7 @@
 package storer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/fetch"
+	"laketon.example/laketon/internal/gateway/mesh"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/store"
 	"laketon.example/laketon/internal/gateway/stream"
@@ -33,6 +35,8 @@ const (
 	bulkBurstSize = 1 << 20
 	// canceledSizeDivisor divides an answer's size into the part that a canceled request still reserves, for the read from the disk.
 	canceledSizeDivisor = 8
+	// maxAwaitedBatchCount is the number of batches after the applied one for which a request waits.
+	maxAwaitedBatchCount = 2
 	// maxShardAttemptCount lets a leader repeat its shard once, after a lost connection.
 	maxShardAttemptCount = 2
 	// maxCertificatesPerSecond bounds the requests that all peers together cause at the node.
@@ -73,9 +77,11 @@ func RegisterHandlers(services *core.Services, fetcher *fetch.Fetcher, buildProo
 	storer.certificateRate, storer.shardAttemptCounts = rate.NewLimiter(maxCertificatesPerSecond, 1), map[*chain.Batch]int{}
 	storer.buildProof, storer.proofRate = buildProof, rate.NewLimiter(maxProofsPerSecond, 1)
 	services.Peers.SetHandler(peer.GetProof, storer.serveProof)
-	services.Peers.SetHandler(peer.PutShard, storer.handleShard)
+	if !services.HasLanes {
+		services.Peers.SetHandler(peer.PutShard, storer.handleShard)
+		services.Peers.SetHandler(peer.GetContent, storer.serveContent)
+	}
 	services.Peers.SetHandler(peer.GetShard, storer.serveShard)
-	services.Peers.SetHandler(peer.GetContent, storer.serveContent)
 	services.Peers.SetHandler(peer.GetBatch, storer.serveBatch)
 	services.Peers.SetHandler(peer.GetState, storer.serveState)
 	services.Peers.SetHandler(peer.GetCertificate, storer.serveCertificate)
@@ -127,6 +133,9 @@ func (storer *storer) storeShard(ctx context.Context, batch *chain.Batch, reques
 		return nil, err
 	}
 	descriptor := new(described.Descriptor)
+	if descriptor.IsCut {
+		return nil, errors.New("descriptor is that of a cut, expected runs: this gateway has no lanes")
+	}
 	if state, err := storer.WaitForState(ctx, batch); err != nil {
 		return nil, err
 	} else if !state.MatchesDescriptor(descriptor) {
@@ -188,8 +197,12 @@ func (storer *storer) serveBulk(ctx context.Context, request *peer.Request, read
 	if err := slot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	request.ReleaseAfterAnswer(func() { slot.Release(1) })
+	defer request.ReleaseAfterAnswer(func() { slot.Release(1) }) // This release follows that of paceAnswer.
 	answer, err := readAnswer()
+	if storer.HasLanes {
+		storer.paceAnswer(request, len(answer))
+		return answer, err
+	}
 	for offset := 0; offset < len(answer) && err == nil; offset += bulkChunkSize {
 		if ctx.Err() != nil && offset > len(answer)/canceledSizeDivisor {
 			return nil, ctx.Err()
@@ -198,6 +211,20 @@ func (storer *storer) serveBulk(ctx context.Context, request *peer.Request, read
 		err = storer.bulkRate.WaitN(storer.Lifetime, min(len(answer)-offset, bulkChunkSize))
 	}
 	return answer, err
+}
+
+// paceAnswer spreads the write of an answer of answerSize bytes. A canceled one still reserves a part, for the read from the disk.
+func (storer *storer) paceAnswer(request *peer.Request, answerSize int) {
+	unpaidSize := answerSize / canceledSizeDivisor
+	request.PaceAnswer = func(size int) error {
+		unpaidSize -= size
+		return cmp.Or(storer.bulkRate.WaitN(storer.Lifetime, size), storer.Pacer.ReserveBytes(storer.Lifetime, mesh.Bulk, size))
+	}
+	request.ReleaseAfterAnswer(func() {
+		for ; unpaidSize > 0 && request.Sender != storer.Member; unpaidSize -= bulkChunkSize {
+			_ = storer.bulkRate.WaitN(storer.Lifetime, min(unpaidSize, bulkChunkSize)) // It fails only when the gateway stops.
+		}
+	})
 }
 
 // checkStored returns nil if the batches from first to last are applied and retained.
@@ -211,6 +238,12 @@ func (storer *storer) checkStored(first, last uint64) error {
 }
 
 func (storer *storer) serveBatch(ctx context.Context, request *peer.Request) ([]byte, error) {
+	if storer.HasLanes && request.Sender != storer.Member && request.Batch <= storer.Batches.GetAppliedBatch()+maxAwaitedBatchCount {
+		// A standby asks as soon as the batch is final.
+		waitCtx, cancel := context.WithTimeout(ctx, storer.Chain.GetLatest().Parameters.GetPeriod())
+		_ = storer.Batches.WaitForBatch(waitCtx, request.Batch)
+		cancel()
+	}
 	err := storer.checkStored(request.Batch, request.Batch)
 	if err != nil && storer.Proposals.FindShard(request.Batch) == nil && storer.fetcher.FindPrefetchedBody(request.Batch) == nil {
 		return nil, err

@@ -112,14 +112,25 @@ func (outcome *Outcome) GetStatus() document.SealStatus {
 type Content struct {
 	Body *erasure.Body
 	Runs []*entry.Run
+	// Cut is nil unless the descriptor has IsCut. Chunks and ForkHeaders are those of its lane.Outcome, once they are known.
+	Cut         *lane.Cut
+	Chunks      []*lane.Chunk
+	ForkHeaders []*lane.Header
 	// Violation, unless it is nil, is why the batch is invalid and has no Runs.
 	Violation error
 }
 
-// CheckContent applies [VerifyRuns] to body, which has been built or verified with the code of the member set of verifier.
+// CheckContent decodes the cut of body or applies [VerifyRuns] to body, which has been built or verified with the code of the member set of verifier.
 func CheckContent(verifier *protocol.Verifier, body *erasure.Body) *Content {
 	if len(body.InvalidShards) > 0 {
 		return &Content{Body: body, Violation: errors.New("shards are not a codeword")}
+	}
+	if body.Descriptor.IsCut {
+		cut := new(lane.Cut)
+		if err := codec.Decode(body.Content, cut); err != nil {
+			return &Content{Body: body, Violation: err}
+		}
+		return &Content{Body: body, Cut: cut}
 	}
 	runs, err := VerifyRuns(verifier, body.Descriptor.Batch, body.Content)
 	return &Content{Body: body, Runs: runs, Violation: err}

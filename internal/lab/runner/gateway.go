@@ -37,6 +37,7 @@ func (s *supervisor) writeGatewayConfig() error {
 	gateway.NodeURL, gateway.GenesisFile, gateway.NodeTokenFile, gateway.TokenFile = "http://127.0.0.1:"+nodePort, r.getGenesisFile(), s.entry.TokenFile, s.entry.TokenFile
 	gateway.APIAddress, gateway.PeerAddress, gateway.PeerListenAddress = r.shiftToGateway(addresses.APIListen), r.shiftToGateway(addresses.Peer), r.shiftToGateway(addresses.PeerListen)
 	gateway.AllowsCleartextToken, gateway.LogLevelName = true, strings.ToLower(r.LogLevel.String())
+	gateway.HasLanes = r.Plan.Gateways.HasLanes
 	honestMembers := r.listHonestMembers()
 	for _, id := range honestMembers[:min(gatewayBootstrapCount, len(honestMembers))] {
 		gateway.BootstrapAddresses = append(gateway.BootstrapAddresses, r.shiftToGateway(r.Addresses[id].Peer))

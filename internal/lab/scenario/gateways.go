@@ -18,6 +18,8 @@ type Gateways struct {
 	history.EntryLoad
 	// Idle selects members that post nothing.
 	Idle Selector `json:"idle"`
+	// HasLanes sets lanes in each gateway's configuration.
+	HasLanes bool `json:"lanes"`
 	// Behaviours are those of the liars' gateways.
 	Behaviours []string `json:"behaviours"`
 	// MaxEntryP99 and IsOverload are as in [history.EntryRun]. They define a promise, so they apply also without the expectations.
@@ -45,6 +47,7 @@ func (b *planBuilder) resolveGateways() error {
 		return fmt.Errorf("gateways: %w", err)
 	}
 	b.plan.Gateways = new(*gateways)
+	b.plan.Gateways.HasLanes = gateways.HasLanes || b.overrides.HasLanes
 	return errors.Join(config.CheckSealWindow(b.plan.Parameters), gatewayadversary.ValidateBehaviours(gateways.Behaviours))
 }
 

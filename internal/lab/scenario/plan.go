@@ -40,6 +40,7 @@ type Overrides struct {
 	FormatVersion int
 	RoundLead     *time.Duration
 	IsPipelined   bool
+	HasLanes      bool
 }
 
 // Plan is a validated scenario with definite members and times. Every machine computes the same one.
