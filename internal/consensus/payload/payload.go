@@ -80,7 +80,7 @@ func New(member *local.Member, sender *delivery.Sender, source StampSource) *Pay
 		Tickets: Tickets{member: member, sender: sender, elections: make(map[uint64]*election)},
 		Seals: Seals{
 			member: member, sender: sender, verified: make(map[uint64][]protocol.SealClaim), available: make(map[sealKey]*protocol.Availability),
-			heldSince: make(map[uint64]time.Duration), holdEnds: make(map[uint64]time.Duration),
+			heldSince: make(map[uint64]time.Duration), holds: make(map[uint64]sealHold),
 		},
 		Stamps:      Stamps{member: member, sender: sender, source: source, cuts: make(map[uint64]*batchStamps)},
 		Convictions: Convictions{member: member, proofs: make(map[protocol.MemberID]*heldProof)},

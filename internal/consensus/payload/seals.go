@@ -24,8 +24,8 @@ type Seals struct {
 	verified map[uint64][]protocol.SealClaim
 	// heldSince holds, for each batch in verified, the monotonic time of its first seal.
 	heldSince map[uint64]time.Duration
-	// holdEnds holds, for each recent head, the end of the seal hold that its certificate began.
-	holdEnds map[uint64]time.Duration
+	// holds has the seal hold that the certificate of each recent head began.
+	holds map[uint64]sealHold
 	// available holds the verified availability certificates of recent batches, among them that of each seal in verified that needs one.
 	available map[sealKey]*protocol.Availability
 	// GatewayBatch is the latest batch for which this member has signed a statement of its gateway, or 0.
@@ -49,23 +49,6 @@ func (s *Seals) FindOpenBatch(batch uint64) *safety.Batch {
 
 func (s *Seals) getDueBatch() uint64 {
 	return s.member.Child.Batch - uint64(s.member.GetParameters().SealLag)
-}
-
-// getHoldEnd returns when the seal hold of batch ends. In the pipelined round, that counts from the certificate of the due
-// batch, and ends when this member holds its seal: an anchor that cites the seal cannot void it.
-func (s *Seals) getHoldEnd(batch uint64) time.Duration {
-	m, lag := s.member, uint64(s.member.GetParameters().SealLag)
-	if !m.IsPipelined || lag < 2 {
-		return s.holdEnds[batch-2]
-	}
-	dueBatch := batch - min(batch, lag)
-	if dueBatch > m.Head.Header.Batch {
-		return local.Never
-	}
-	if heldSince, isHeld := s.heldSince[dueBatch]; isHeld {
-		return min(heldSince, s.holdEnds[dueBatch])
-	}
-	return s.holdEnds[dueBatch]
 }
 
 // GetLowestDue returns the lowest known seal that the next header can be the first to record, or nil.
@@ -222,8 +205,7 @@ func (s *Seals) keepEarly(sender *local.Peer, seal *wire.Seal) {
 // StartBatch follows a new head, once the member set of its child is known.
 func (s *Seals) StartBatch() {
 	head := s.member.Head
-	s.holdEnds[head.Header.Batch] = s.member.Now.Monotonic + s.member.ScalePeriod(sealHold)
-	maps.DeleteFunc(s.holdEnds, func(batch uint64, _ time.Duration) bool { return batch+protocol.MaxSealLag <= head.Header.Batch })
+	s.startHold()
 	maps.DeleteFunc(s.verified, func(batch uint64, _ []protocol.SealClaim) bool { return batch+protocol.MaxSealLag <= head.Header.Batch })
 	maps.DeleteFunc(s.heldSince, func(batch uint64, _ time.Duration) bool { return s.verified[batch] == nil })
 	maps.DeleteFunc(s.available, func(key sealKey, _ *protocol.Availability) bool {

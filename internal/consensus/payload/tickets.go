@@ -27,10 +27,6 @@ const (
 	announcementCopyCount = 3
 )
 
-// sealHold, in periods, is the least time from a batch's certificate to anchoring the second batch after it,
-// which can void it. A coordinator therefore cannot void a prompt seal by ending its batch late.
-const sealHold = 0.7
-
 // getTicketHold returns the least time from learning a batch's seed to anchoring it. Tickets are announced
 // meanwhile, so a coordinator cannot get anchors without them by ending batches late.
 // The certificate that reveals the seed takes up to two trips to an announcer, and its ticket one more.

@@ -106,3 +106,29 @@ func TestUpgradeToVersion3KeepsEverySealAcrossPowerLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestLateCertificateDoesNotVoidPromptSealInVersion3(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runInBothRounds(t, func(t *testing.T, scenario Scenario) {
+		scenario.SealDelay = newPromptSealScenario().SealDelay
+		for delay := 500 * time.Millisecond; delay < 2*time.Second; delay += 110 * time.Millisecond {
+			s := startCluster(t, scenario)
+			s.runFor(3 * s.getPeriod())
+			requireSealOfLateBatch(t, s, delay)
+		}
+	})
+}
+
+// TestKnownIssueUnsealedBatchesLowerCapacity is the same case in version 2.
+func TestUnsealedBatchesDelayNoSlotInVersion3(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runInBothRounds(t, func(t *testing.T, scenario Scenario) {
+		scenario.Parameters = protocol.GetDefaultParameters().UpgradeFormat(300).UpgradeToVersion3(3)
+		scenario.Network, scenario.SealDelay = Conditions{MinDelay: 164 * time.Millisecond}, time.Hour
+		s := New(scenario)
+		s.runFor(time.Minute)
+		report := measurePace(s, 120, isAnyMember)
+		requireNoViolation(t, s)
+		require.Equal(t, report.pairCount, report.servedCount, "%s", report)
+	})
+}
