@@ -20,6 +20,13 @@ func listSampleMessages() []*Message {
 			Statement: protocol.Statement{Type: protocol.TypeProposal}, Header: header,
 			Evidence: []protocol.Evidence{{First: vote, Second: vote}}, StampPath: &protocol.Path{Hashes: []protocol.Hash{{4}}},
 		},
+		&Proposal{
+			Statement: protocol.Statement{Type: protocol.TypeProposal},
+			Header:    protocol.Header{Format: protocol.FormatV3, SealLag: 3, EarlySeals: [protocol.MaxEarlySealCount]*protocol.Hash{1: {6}}},
+			EarlySealProofs: [protocol.MaxEarlySealCount]EarlySealProof{
+				1: {Signature: new(protocol.Signature), Availability: new(protocol.Availability)},
+			},
+		},
 		&Vote{Statement: vote.Statement},
 		&Certificate{SignedStatement: vote, Header: &header},
 		&AuditResponse{Anchors: []protocol.Anchor{anchor}, StampRoots: []protocol.Hash{{5}}},
@@ -81,4 +88,18 @@ func FuzzDecodeMessage(f *testing.F) {
 			require.Equal(t, frame, codec.Encode(message))
 		}
 	})
+}
+
+// A longer proposal needs a second copy on the stream for each member with a stamp root.
+func TestUsualProposalOfVersion3FitsDatagramAt300Members(t *testing.T) {
+	const stampPathLength = 9
+	members := protocol.NewBitmap(300)
+	proposal := &Proposal{
+		Statement: protocol.Statement{Type: protocol.TypeProposal},
+		Header:    protocol.Header{Format: protocol.FormatV3, SealLag: 3, Convicted: members, Excluded: members},
+		StampPath: &protocol.Path{Hashes: make([]protocol.Hash, stampPathLength)},
+	}
+	proposal.EarlySealProofs[0] = EarlySealProof{Signature: new(protocol.Signature), Availability: &protocol.Availability{Signers: members}}
+	require.LessOrEqual(t, len(codec.Encode(&Message{Body: proposal})), MaxDatagramSize)
+	require.Len(t, codec.Encode(&protocol.LeaderCertificate{Header: proposal.Header, Signers: members}), 669)
 }

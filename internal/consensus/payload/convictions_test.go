@@ -67,7 +67,8 @@ func TestOnlySomeRetriesRepeatAFailedConviction(t *testing.T) {
 func TestVersion3ConvictsEveryMemberThatTwoProofsAccuse(t *testing.T) {
 	const memberCount = 31
 	version2 := protocol.GetDefaultParameters().UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
-	for parameters, expected := range map[protocol.Parameters][]int{version2: {1, 2}, version2.UpgradeToVersion3(3): {3, 4, 5, 6, 7, 8, 9, 10}} {
+	version3 := version2.UpgradeToVersion3(3)
+	for parameters, expected := range map[protocol.Parameters][]int{version2: {1, 2}, version3: {3, 4, 5, 6, 7, 8, 9, 10}} {
 		network := testnet.New(memberCount, 1, parameters)
 		newConvictions := func() *Convictions {
 			m := &local.Member{State: safety.NewState(network.Trust, nil), Peers: local.NewPeers(0, new(admission.Offenders))}

@@ -264,8 +264,10 @@ func (fault *Fault) validateKeys() error {
 		return fmt.Errorf("sides has %d entries, expected at least 2", len(fault.Sides))
 	case fault.Action.IsMemberChange() && fault.Duration != 0:
 		return fmt.Errorf("action %s does not use duration", fault.Action)
-	case fault.Action == ActionSetParameters && (fault.Parameters == protocol.Parameters{} || fault.Parameters.SealLag != 0 && fault.Parameters.Format < protocol.FormatV3):
-		return fmt.Errorf("parameters=%+v, expected some of version, period_ms, max_time_error_ms and epoch_length, and seal_lag only with version 3", fault.Parameters)
+	case fault.Action == ActionSetParameters && fault.Parameters == protocol.Parameters{}:
+		return fmt.Errorf("parameters=%+v, expected some of version, period_ms, max_time_error_ms and epoch_length", fault.Parameters)
+	case fault.Action == ActionSetParameters && fault.Parameters.SealLag != 0 && fault.Parameters.Format < protocol.FormatV3:
+		return fmt.Errorf("parameters=%+v, expected seal_lag only with version 3", fault.Parameters)
 	case fault.Side < 0:
 		return fmt.Errorf("side=%d, expected at least 1", fault.Side)
 	case fault.Action == ActionCPULimit && (fault.CPUShare <= 0 || fault.CPUShare >= 1):

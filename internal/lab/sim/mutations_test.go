@@ -96,6 +96,13 @@ var mutations = []mutation{
 		substitution{"internal/consensus/payload/recording.go", "verdict = max(verdict, s.verifyProof(sender, batch,", "_ = max(verdict, s.verifyProof(sender, batch,"}),
 	newDirectedMutation("parent_seal_repetition", "TestEarlySealIsAuthenticAndFinal", disableCondition(votesPath, "!actual.KeepsSeals(view.Child)")),
 	newDirectedMutation("parent_seal_lag", "TestEarlySealIsAuthenticAndFinal", disableCondition(votesPath, "view.Verifier.CheckHeaderLayout(actual) != nil")),
+	newDirectedMutation("early_seal_repetition", "TestEarlySealsOfVersion3AreAuthenticAndFinal",
+		disableCondition("internal/protocol/early_seals.go", "digest != nil && !isSameOutcome(h.EarlySeals[index], digest)")),
+	newDirectedMutation("early_seal_marks", "TestEarlySealsOfVersion3AreAuthenticAndFinal",
+		substitution{"internal/protocol/early_seals.go", " && h.RepeatedSeals == derived.RepeatedSeals", ""},
+		substitution{votesPath, "\texpected.EarlySeals, ", "\texpected.RepeatedSeals = actual.RepeatedSeals\n\texpected.EarlySeals, "}),
+	newDirectedMutation("raised_seal_lag", "TestUpgradeToVersion3KeepsEverySealAcrossPowerLoss",
+		substitution{"internal/protocol/early_seals.go", "h.SealDigest = parent.SealDigest", "h.SealDigest = nil"}),
 	newMutation("seal_signature", "forged_seal", "none", disableCondition(payloadPath, "!review.HasValidSeal")),
 
 	newMutation("held_commit_vote", "", "none", disableCondition("internal/consensus/voter/early.go", "hold > 0")),

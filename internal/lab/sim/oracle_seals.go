@@ -41,7 +41,8 @@ func (o *oracle) checkSeals(header, parent *protocol.Header) {
 		switch {
 		case wasFinal && distance <= sealLag:
 			if !isFinal || (digest == nil) != (expected == nil) || digest != nil && *digest != *expected {
-				o.reportViolation(PropertySeal, "batch=%d records digest=%v for batch %d, expected %v, which is already final", header.Batch, digest, batch, expected)
+				o.reportViolation(PropertySeal, "batch=%d records digest=%v for batch %d, expected %v, which is already final",
+					header.Batch, digest, batch, expected)
 			}
 		case !isFinal:
 		case distance >= header.Batch:

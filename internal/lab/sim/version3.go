@@ -42,7 +42,8 @@ func (s *Simulation) scheduleUpgrades() {
 		set := s.oracle.getCurrentVerifier().MemberSet
 		next := upgradeToVersion3(set.Parameters, min(set.Parameters.SealLag+1, set.Parameters.EpochLength, protocol.MaxSealLag))
 		if next != set.Parameters {
-			s.members[pickOne(s.random, set.Members...).ID].submitRequests(s.approveChange(func(change *protocol.Change) { change.Parameters = &next }))
+			submitter := s.members[pickOne(s.random, set.Members...).ID]
+			submitter.submitRequests(s.approveChange(func(change *protocol.Change) { change.Parameters = &next }))
 		}
 	})
 }

@@ -57,7 +57,9 @@ func TestEarlySealsOfVersion3AreAuthenticAndFinal(t *testing.T) {
 
 // findFinalDistance returns how many batches after batch its outcome became final, and that outcome.
 func findFinalDistance(t *testing.T, s *Simulation, batch uint64) (distance uint64, digest *protocol.Hash) {
-	require.True(t, s.runUntil(time.Minute, func() bool { return s.getHead().Batch >= batch+protocol.MaxSealLag }))
+	isDecided := s.runUntil(time.Minute, func() bool { return s.getHead().Batch >= batch+protocol.MaxSealLag })
+	requireNoViolation(t, s)
+	require.True(t, isDecided)
 	for distance = 1; ; distance++ {
 		if digest, isFinal := s.oracle.listOutcomes(s.oracle.chain[batch+distance].header)[batch]; isFinal {
 			return distance, digest
@@ -100,7 +102,6 @@ func TestUpgradeToVersion3KeepsEverySealAcrossPowerLoss(t *testing.T) {
 				s.schedule(s.getPeriod(), m.ensureProcess)
 			}
 			_, digest := findFinalDistance(t, s, handoverBatch+12)
-			requireNoViolation(t, s)
 			require.True(t, s.oracle.chain[handoverBatch+1].header.RaisesSealLag, "seed=%d", seed)
 			require.True(t, scenario.SealDelay == 0 || digest != nil, "seed=%d", seed)
 		}
