@@ -1,7 +1,7 @@
 # Promises weakened after commit 0fbfac0
 
 A model compared the manual of 0fbfac0 with today's manual, code and tests. It did not run that commit, so "original" means what its manual said.
-Each promise that does not hold is a [known issue](../../README.md#known-issues); its test is named here without the prefix `TestKnownIssue`. No fix was attempted in this review.
+Each promise that does not hold is a [known issue](../../docs/known-issues.md); its test is named here without the prefix `TestKnownIssue`. No fix was attempted in this review.
 
 ## Does not hold
 
