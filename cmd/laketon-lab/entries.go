@@ -30,6 +30,7 @@ identical and have each entry once, unchanged and in its firm's order, and verif
 	rate := flags.Uint32("rate", 0, "`number` of entries a second, over all firms")
 	size := flags.Int("size", 200, "`bytes` of data in each entry")
 	flags.Float64Var(&options.BusiestShare, "busiest-share", 0, "`share` of the first firm, up to 1; 0 selects the default shares")
+	flags.BoolVar(&options.IsAsync, "async", false, "post without waiting for finality, as earlier releases require")
 	flags.DurationVar(&options.Warmup, "warmup", 5*time.Second, "time under load before the measurement")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", time.Minute, "time after the load for the streams to show every entry")

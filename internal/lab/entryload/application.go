@@ -38,6 +38,8 @@ type Application struct {
 	KeyPrefix string
 	// FirstBatch is a batch before which none of the entries can be final.
 	FirstBatch uint64
+	// IsAsync is as in [history.EntryLoad].
+	IsAsync bool
 	// WriteRecord is called concurrently.
 	WriteRecord func(history.Entries)
 
@@ -73,6 +75,9 @@ func (a *Application) RecordEntries(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { a.recordProofs(ctx) })
+	if a.Schedule != nil && !a.IsAsync {
+		tasks.Go(func() { repeatUntilDone(ctx, a.produceEntries) })
+	}
 	repeatUntilDone(ctx, a.runConnection)
 	return nil
 }
@@ -89,8 +94,8 @@ func (a *Application) writeRecord(entries history.Entries) {
 	a.WriteRecord(entries)
 }
 
-// runConnection posts only while one stream lasts. The stream ends when the gateway does, so a gateway with another disk gets
-// every unshown entry, in order.
+// runConnection reads one stream. With IsAsync it posts while that lasts: the stream ends when the gateway does, so a gateway
+// with another disk gets every unshown entry, in order.
 func (a *Application) runConnection(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -100,7 +105,7 @@ func (a *Application) runConnection(ctx context.Context) error {
 			return err
 		}
 		defer func() { _ = stream.Close() }()
-		if a.Schedule != nil {
+		if a.Schedule != nil && a.IsAsync {
 			group.Go(func() error { return a.queueEntries(ctx, position) })
 		}
 		return a.recordStream(stream)

@@ -97,7 +97,7 @@ func (run *loadRun) createApplications(ctx context.Context, nodes *client.Client
 	run.records = make(entrymeter.Applications, len(members))
 	for index, schedule := range entrymeter.BuildSchedules(&run.EntryLoad, len(members), run.Warmup+run.Duration) {
 		application := &Application{
-			Member: members[index], Nodes: nodes, Schedule: schedule, Sizes: run.Sizes, KeyPrefix: keyPrefix,
+			Member: members[index], Nodes: nodes, Schedule: schedule, Sizes: run.Sizes, KeyPrefix: keyPrefix, IsAsync: run.IsAsync,
 			WriteRecord: func(entries history.Entries) { run.addRecord(index, &entries) },
 		}
 		if err := application.connectGateway(); err != nil {

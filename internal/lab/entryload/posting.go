@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/protocol/document"
@@ -21,6 +24,8 @@ const (
 	defaultEntrySize = 200
 	// maxFramingSize bounds the bytes of an entry in a request, apart from its data.
 	maxFramingSize = 128
+	// maxUnansweredPartCount covers the posts of over a minute.
+	maxUnansweredPartCount = 4096
 )
 
 // appendData appends the incompressible data of the entry with number, which no other run, firm or number has.
@@ -77,20 +82,70 @@ func (a *Application) postDueEntries(ctx context.Context, number int, post func(
 	return nil
 }
 
+// findFirstAttemptBatch returns a batch before which no entry from number on is final. It advances *position, which is such a
+// position, so that the entries stay recognizable in a run that outlasts the gateway's keys.
+func (a *Application) findFirstAttemptBatch(position *streamPosition, number int) uint64 {
+	if shown := *a.shown.Load(); shown.entryCount <= number {
+		*position = shown
+	}
+	return max(1, position.nextBatch-1)
+}
+
 // queueEntries sends one request at a time, whose answer does not wait for finality.
-func (a *Application) queueEntries(ctx context.Context, from streamPosition) error {
-	return a.postDueEntries(ctx, from.entryCount, func(entries []document.PostedEntry, endNumber int) error {
+func (a *Application) queueEntries(ctx context.Context, position streamPosition) error {
+	return a.postDueEntries(ctx, position.entryCount, func(entries []document.PostedEntry, endNumber int) error {
 		a.writeRecord(history.Entries{PostedCount: endNumber})
-		// The batch of a position that precedes these entries keeps them recognizable in a run that outlasts the gateway's keys.
-		if shown := *a.shown.Load(); shown.entryCount <= endNumber-len(entries) {
-			from = shown
-		}
-		states, err := a.gateway.QueueEntries(ctx, document.EntriesRequest{Entries: entries, FirstAttemptBatch: new(max(1, from.nextBatch-1))})
+		firstAttemptBatch := a.findFirstAttemptBatch(&position, endNumber-len(entries))
+		states, err := a.gateway.QueueEntries(ctx, document.EntriesRequest{Entries: entries, FirstAttemptBatch: &firstAttemptBatch})
 		if err == nil {
 			a.recordAnswer(states[len(states)-1], endNumber)
 		}
 		return err
 	})
+}
+
+// produceEntries sends the unshown entries through one [client.Producer], until that or ctx ends.
+func (a *Application) produceEntries(ctx context.Context) error {
+	producer, err := client.NewProducer(client.ProducerOptions{Gateways: []*client.Gateway{a.gateway}})
+	if err != nil {
+		return err
+	}
+	defer producer.Close()
+	type sentPart struct {
+		last      client.PendingEntry
+		endNumber int
+	}
+	sent, position := make(chan sentPart, maxUnansweredPartCount), *a.shown.Load()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return a.postDueEntries(ctx, position.entryCount, func(entries []document.PostedEntry, endNumber int) (err error) {
+			part, firstAttemptBatch := sentPart{endNumber: endNumber}, a.findFirstAttemptBatch(&position, endNumber-len(entries))
+			for _, posted := range entries {
+				part.last, err = producer.SendEntry(ctx, posted, firstAttemptBatch)
+				if err != nil {
+					return err
+				}
+			}
+			a.writeRecord(history.Entries{PostedCount: endNumber})
+			channels.TrySend(sent, part) // The answer to a later part also covers this one.
+			return nil
+		})
+	})
+	group.Go(func() error {
+		for {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case part := <-sent:
+				state, err := part.last.WaitForFinality(ctx)
+				if err != nil {
+					return err
+				}
+				a.recordAnswer(state, part.endNumber)
+			}
+		}
+	})
+	return group.Wait()
 }
 
 // recordAnswer records the state of the entry before endNumber.

@@ -15,6 +15,8 @@ type EntryLoad struct {
 	Sizes  *EntrySizes  `json:"sizes,omitempty"`
 	Phases []EntryPhase `json:"phases,omitempty"`
 	Bursts *EntryBursts `json:"bursts,omitempty"`
+	// IsAsync replaces the client's producer by one request at a time with "Prefer: respond-async", which earlier releases also take.
+	IsAsync bool `json:"async,omitempty"`
 }
 
 // EntrySizes describes the bytes of data in an entry.

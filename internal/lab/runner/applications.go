@@ -54,7 +54,8 @@ func (s *supervisor) runApplication(ctx context.Context, schedule *entrymeter.Sc
 		return err
 	}
 	application := &entryload.Application{
-		Member: s.entry, Nodes: nodes, Schedule: schedule, Start: r.Start, Sizes: r.Plan.Entries.Sizes, FirstBatch: 1,
+		Member: s.entry, Nodes: nodes, Schedule: schedule, Start: r.Start, FirstBatch: 1,
+		Sizes: r.Plan.Entries.Sizes, IsAsync: r.Plan.Entries.IsAsync,
 		WriteRecord: func(entries history.Entries) { r.history.BufferRecord(history.Record{Entries: &entries}) },
 	}
 	application.Member.GatewayURL = s.getGatewayURL()
