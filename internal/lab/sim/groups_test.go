@@ -284,20 +284,24 @@ func TestLargeSetBoundsFramesOfSingleNodes(t *testing.T) {
 	requireNoViolation(t, s)
 }
 
+func generateGroupedScenario(seed uint64) Scenario {
+	scenario := GenerateScenario(seed, 17+int(seed%9))
+	if scenario.Network.RoundTrips[0] == 0 {
+		scenario.Network.MinDelay, scenario.Network.Topology = 0, newGroupedScenario(seed).Network.Topology
+	}
+	scenario.Parameters, scenario.MisstatedSiteCount = scenario.Parameters.UpgradeFormat(protocol.DefaultMaxRoundTripMillis), int(seed%4*3)
+	if seed%3 == 0 {
+		scenario.HasMemberChanges, scenario.MeanChangeInterval = true, 3*time.Second
+	}
+	return scenario
+}
+
 func TestGroupedSeeds(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for seed := range selectScale[uint64](8, 400) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			scenario := GenerateScenario(seed, 17+int(seed%9))
-			if scenario.Network.RoundTrips[0] == 0 {
-				scenario.Network.MinDelay, scenario.Network.Topology = 0, newGroupedScenario(seed).Network.Topology
-			}
-			scenario.Parameters, scenario.MisstatedSiteCount = scenario.Parameters.UpgradeFormat(protocol.DefaultMaxRoundTripMillis), int(seed%4*3)
-			if seed%3 == 0 {
-				scenario.HasMemberChanges, scenario.MeanChangeInterval = true, 3*time.Second
-			}
-			_, err := New(scenario).Run()
+			_, err := New(generateGroupedScenario(seed)).Run()
 			require.NoError(t, err)
 		})
 	}
