@@ -72,8 +72,7 @@ type Config struct {
 type Engine struct {
 	member      *local.Member
 	selectKeys  func(*protocol.Verifier) bool
-	sender      *delivery.Sender
-	topology    *delivery.Topology
+	router      *delivery.Router
 	pacemaker   *pacemaker.Pacemaker
 	payload     *payload.Payload
 	recovery    *recovery.Recovery
@@ -84,7 +83,6 @@ type Engine struct {
 	requester   *catchup.Requester
 	server      *catchup.Server
 
-	distributor distributor
 	resignation resignation
 	restoration restoration
 	// progress is the position to which the parts have been moved. round and tipHash are those of their current attempt.
@@ -106,17 +104,19 @@ func New(config Config, now Instant) *Engine {
 		Peers: local.NewPeers(config.Self, cmp.Or(config.Offenders, new(admission.Offenders))),
 		Now:   now, Random: config.Random, Continuations: make(map[verify.Job]func()),
 	}
-	e := &Engine{member: m, minSetNumber: config.MinSetNumber, selectKeys: config.SelectKeys, sender: delivery.NewSender(m), pacemaker: pacemaker.New(m), server: catchup.NewServer(m)}
+	e := &Engine{
+		member: m, minSetNumber: config.MinSetNumber, selectKeys: config.SelectKeys,
+		router: delivery.NewRouter(m), pacemaker: pacemaker.New(m), server: catchup.NewServer(m),
+	}
 	m.State = safety.NewState(cmp.Or(config.Trust, protocol.NewTrustStoreWithVerifier(nil, config.Genesis)), func(hash protocol.Hash) *protocol.Verifier {
 		return cmp.Or(e.payload.Successors.FindByHash(hash), new(Candidate)).Verifier
 	})
 	m.IsPipelined = config.IsPipelined
-	e.topology, e.payload, e.recovery = delivery.NewTopology(m, e.sender), payload.New(m, e.sender, config.Stamps), recovery.New(m, config.Signer)
-	e.voter = voter.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.recovery)
-	e.coordinator = coordinator.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.voter)
-	e.collector = coordinator.NewCollector(m, e.topology, e.pacemaker, &e.payload.Convictions, e.voter.IsProposed, e.acceptFormed)
-	e.intake, e.requester = catchup.NewIntake(m, e.pacemaker, e.acceptReceived), catchup.NewRequester(m, e.topology)
-	e.distributor = distributor{member: m, sender: e.sender, topology: e.topology, coordinator: e.coordinator}
+	e.payload, e.recovery = payload.New(m, e.router, config.Stamps), recovery.New(m, config.Signer)
+	e.voter = voter.New(m, e.router, e.pacemaker, e.payload, e.recovery)
+	e.coordinator = coordinator.New(m, e.router, e.pacemaker, e.payload, e.voter)
+	e.collector = coordinator.NewCollector(m, e.router, e.pacemaker, &e.payload.Convictions, e.voter.IsProposed, e.acceptFormed)
+	e.intake, e.requester = catchup.NewIntake(m, e.pacemaker, e.acceptReceived), catchup.NewRequester(m, e.router)
 	e.startSet()
 	e.pauses = pause.NewDetector(now.Monotonic, restart.PauseLimit)
 	e.startHead()
@@ -181,8 +181,7 @@ func (e *Engine) applyRules() {
 		e.requester.FollowClaims()
 	}
 	e.server.SendStatus(e.recovery.Probe, false)
-	e.topology.SendFallbacks()
-	e.sender.RetransmitMessages()
+	e.router.SendDueCopies()
 }
 
 func (e *Engine) advanceRound() {

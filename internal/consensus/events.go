@@ -43,14 +43,14 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 			return
 		}
 		if e.server.HandleRequest(sender, message.Progress, body); body.IsSubscription {
-			e.topology.HandleRelaySubscription(sender)
+			e.router.HandleRelaySubscription(sender)
 		}
 	case *wire.Certificate, *wire.ComplaintCertificate, *wire.Chain:
 		if certificate, isSingle := body.(*wire.Certificate); isSingle {
 			e.requester.NoteCertificate(sender, certificate)
-			e.topology.RecordCertificateCopy(sender)
+			e.router.RecordCertificateCopy(sender)
 		}
-		e.intake.HandleMessage(catchup.Received{Sender: sender, Body: body, IsExpected: e.distributor.isDistributing(sender)})
+		e.intake.HandleMessage(catchup.Received{Sender: sender, Body: body, IsExpected: e.router.IsDistributing(sender)})
 	case *wire.RecoveryRequest:
 		// A member that is behind its own stores would understate its round.
 		e.recovery.HandleRequest(sender, body, !e.IsRestoring() && e.server.AdmitRequest(sender))
@@ -83,7 +83,7 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 	case *wire.Resignation:
 		*e.resignation.positions.GetState(sender) = message.Progress
 	case *wire.Subscription:
-		e.topology.HandleSubscription(sender, body)
+		e.router.HandleSubscription(sender, body)
 	default:
 		if !e.recovery.HandleLateRenewal(sender, message) && sender.IsMember() && !e.member.IsOffender(sender) {
 			e.routeMemberMessage(sender, message)
@@ -99,35 +99,26 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Vote:
 		if e.recovery.NoteVote(sender, body); !e.collector.HandleVote(sender, body) {
-			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Statement.Round)
+			e.router.AnswerRetransmission(sender, message.Progress.Batch, body.Statement.Round)
 		}
 	case *wire.GroupSum:
 		if !e.collector.HandleSum(sender, body) {
-			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Round)
+			e.router.AnswerRetransmission(sender, message.Progress.Batch, body.Round)
 		}
 	case *wire.RepeatRequest:
-		e.sender.HandleRepeatRequest(sender)
+		e.router.HandleRepeatRequest(sender)
 		e.payload.Tickets.HandleRepeatRequest(sender)
 	case *wire.Complaint:
 		if !e.collector.HandleComplaint(sender, body) {
-			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)
+			e.router.AnswerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)
 		}
 	case *wire.Anchor:
-		if e.coordinator.HandleAnchor(sender, body, message.Progress.Round); !e.coordinator.AnswerAnchor(sender, body) {
-			e.distributor.answerRetransmission(sender, message.Progress.Batch, message.Progress.Round)
-		}
+		e.coordinator.HandleAnchor(sender, body, message.Progress.Round)
+		e.router.AnswerAnchor(sender, message.Progress, body)
 	case *wire.AnchorBundle:
 		e.coordinator.HandleBundle(sender, body)
 	case *wire.ProposalRequest:
-		batch := message.Progress.Batch + 1
-		if m.IsPipelined && batch == m.Tip.Header.Batch {
-			// The sender's progress does not show an uncommitted tip.
-			batch++
-		}
-		isOwn := body.Round == m.Round && e.coordinator.AnswerRequest(sender, batch, body.Round)
-		if !isOwn && !e.voter.AnswerRequest(sender, body) {
-			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Round)
-		}
+		e.router.AnswerProposalRequest(sender, message.Progress.Batch, body)
 	case *wire.Proposal:
 		e.handleProposal(sender, body)
 	case *wire.ForwardedProposal:
@@ -182,7 +173,7 @@ func (e *Engine) HandleSigned(now Instant, signed signer.Signed) {
 		e.payload.Seals.SendSeal(signed)
 	case signed.Statement.MemberSetHash != e.member.Verifier.MemberSetHash:
 	case signed.Statement.Type == protocol.TypeProposal:
-		e.coordinator.SendProposal(signed)
+		e.router.SendProposal(signed)
 	default:
 		vote := &wire.Vote{Statement: signed.Statement, Share: signed.Share}
 		e.member.Actions.Votes = append(e.member.Actions.Votes, e.member.BuildMessage(vote))
@@ -250,11 +241,10 @@ func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount
 	if peer.ProcessCount, peer.LinkChangedAt = processCount, now.Monotonic; isNewLink {
 		e.member.Activity.RecordActivity(peer)
 		e.recovery.HandleNewLink(peer)
-		e.topology.HandleNewLink(peer)
 		e.payload.Seals.OfferSeals(peer)
 		e.payload.RepeatAuditRequest(peer)
-		e.sender.HandleNewLink(peer)
-		e.coordinator.HandleNewLink(peer)
+		e.router.HandleNewLink(peer)
+		e.coordinator.Audits.HandleNewLink(peer)
 	}
 }
 

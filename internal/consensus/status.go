@@ -129,7 +129,7 @@ func (e *Engine) IsCollecting() bool {
 	m := e.member
 	// While the head's child awaits its commit certificate, the next coordinator is only on standby.
 	round := m.Round
-	if missingRound := m.FindJustification().MissingRound; missingRound != 0 && !e.coordinator.IsProposing() {
+	if missingRound := m.FindJustification().MissingRound; missingRound != 0 && !e.router.IsProposing() {
 		round = missingRound
 	}
 	return m.GetCoordinator(round) == m.Self.ID || e.collector.IsSearching() || e.collector.CountSkipVotes() > protocol.ComputeFaultLimit(len(m.Members))
@@ -140,11 +140,11 @@ func (e *Engine) IsVoteUseful(vote *protocol.Statement) bool { return e.member.I
 
 // ListCollectors returns the members that get the current round's votes, which may include this one.
 func (e *Engine) ListCollectors() (ids []protocol.MemberID) {
-	for _, peer := range e.topology.ListSkipRecipients(0) {
+	for _, peer := range e.router.ListRoundRecipients() {
 		ids = append(ids, peer.ID)
 	}
 	// A member on a local network uses no collector, but distant members may use it.
-	if self := e.member.Self; e.topology.IsCollector(self) && !slices.Contains(ids, self.ID) {
+	if self := e.member.Self; e.router.IsCollector(self) && !slices.Contains(ids, self.ID) {
 		ids = append(ids, self.ID)
 	}
 	return ids

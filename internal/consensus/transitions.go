@@ -31,7 +31,7 @@ func (e *Engine) acceptReceived(received catchup.Received, chain verify.Chain) {
 func (e *Engine) acceptComplaint(source *local.Peer, certificate *wire.ComplaintCertificate) {
 	if e.pacemaker.IsComplaintNew(certificate.Complaint) {
 		e.pacemaker.AcceptComplaint(certificate.Complaint)
-		e.distributor.distributeComplaint(source, certificate)
+		e.router.SendComplaintCertificate(source, certificate)
 	}
 }
 
@@ -62,7 +62,7 @@ func (e *Engine) followChanges(source *local.Peer) {
 		}
 		// Of the certificates of a catch-up, only the last can be news to anyone.
 		if source != nil && index == len(changes.Certificates)-1 {
-			e.distributor.distributeCertificate(source, certificate.Certificate, isLate)
+			e.router.SendCertificate(source, certificate.Certificate, isLate)
 		}
 	}
 	for _, head := range changes.SetEntries {
@@ -100,7 +100,7 @@ func (e *Engine) followChanges(source *local.Peer) {
 func (e *Engine) startSet() {
 	e.member.SetMembers(e.member.Verifier.MemberSet)
 	e.member.RefreshSummary()
-	e.topology.StartSet()
+	e.router.StartSet()
 	e.refreshKeys()
 }
 
@@ -145,10 +145,10 @@ func (e *Engine) startAttempt(isNewRound, isNewBatch bool) {
 	case isNewBatch:
 		e.payload.Tickets.StartBatch()
 		e.pacemaker.StartBatch(e.payload.GetHoldEnd())
-		e.topology.SelectCollectors()
+		e.router.SelectCollectors()
 		e.payload.OfferOmitted()
 	case m.GetAttempt() >= reannouncementAttempt:
 		e.payload.Tickets.RepeatAnnouncement()
-		e.topology.SelectCollectors()
+		e.router.SelectCollectors()
 	}
 }

@@ -39,9 +39,9 @@ type claim struct {
 
 // Requester asks peers for certificates.
 type Requester struct {
-	member   *local.Member
-	topology *delivery.Topology
-	claims   local.PeerMap[claim]
+	member *local.Member
+	router *delivery.Router
+	claims local.PeerMap[claim]
 	// nextClaimAt is 0 while no peer claims to be ahead of claimedAt.
 	nextClaimAt, nextMissingAt time.Duration
 	claimedAt                  wire.Progress
@@ -57,8 +57,8 @@ type Requester struct {
 }
 
 // NewRequester returns the requester of member.
-func NewRequester(member *local.Member, topology *delivery.Topology) *Requester {
-	return &Requester{member: member, topology: topology}
+func NewRequester(member *local.Member, router *delivery.Router) *Requester {
+	return &Requester{member: member, router: router}
 }
 
 // isCertificateSource reports whether m asks peer for certificates. Once the member set of m has retired, all its members may have left.
@@ -129,7 +129,7 @@ func (r *Requester) FollowClaims() {
 		}
 		m.SendStream(&wire.SyncRequest{AfterBatch: own.Batch}, ahead...)
 		// The next batch's tickets can precede every timeout, so only this subscribes a member that its coordinator keeps leaving out.
-		if m.IsLocalNetwork && r.isLeftOut() && r.subscribedBatch != own.Batch {
+		if r.router.NeedsRelaySubscription() && r.isLeftOut() && r.subscribedBatch != own.Batch {
 			r.subscribedBatch = own.Batch
 			r.RequestLate(1)
 		}
@@ -167,7 +167,7 @@ func (r *Requester) RequestLate(requestNumber int) {
 	m, coordinator := r.member, r.member.GetCoordinatorPeer()
 	recipients := m.SamplePeers(min(requestNumber, 2)*lateSampleSize/2, func(peer *local.Peer) bool {
 		return isCertificateSource(m, peer) && peer != coordinator && !m.IsConvicted(peer.ID) &&
-			(requestNumber%3 == 0 || !m.Self.IsMember() || slices.Contains(r.topology.Relays, peer))
+			(requestNumber%3 == 0 || !m.Self.IsMember() || r.router.IsRelay(peer))
 	})
 	if !m.FindJustification().CanExtend {
 		recipients = append(recipients, coordinator)

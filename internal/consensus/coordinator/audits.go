@@ -35,8 +35,8 @@ func (s *AuditServer) setResponse(response *wire.AuditResponse) {
 	s.response, s.attempt, s.requesters, s.pending = response, s.member.GetAttemptID(), protocol.NewBitmap(len(s.member.Members)), nil
 }
 
-// handleNewLink admits another request of peer, whose previous link may have lost the response.
-func (s *AuditServer) handleNewLink(peer *local.Peer) {
+// HandleNewLink admits another request of peer, whose previous link may have lost the response.
+func (s *AuditServer) HandleNewLink(peer *local.Peer) {
 	if s.response != nil && s.attempt == s.member.GetAttemptID() && peer.IsMember() && !slices.Contains(s.pending, peer) {
 		s.requesters.Remove(peer.Index)
 	}

@@ -83,7 +83,7 @@ type Collector struct {
 	member      *local.Member
 	pacemaker   *pacemaker.Pacemaker
 	convictions *payload.Convictions
-	topology    *delivery.Topology
+	router      *delivery.Router
 	group       groupAggregator
 	// handleFormed takes each job that has produced a certificate.
 	handleFormed func(*verify.AggregationJob)
@@ -97,10 +97,14 @@ type Collector struct {
 }
 
 // NewCollector returns the collector of member. isProposed reports whether the current round's verified proposal has a header hash.
-func NewCollector(member *local.Member, topology *delivery.Topology, timers *pacemaker.Pacemaker, convictions *payload.Convictions, isProposed func(protocol.Hash) bool, handleFormed func(*verify.AggregationJob)) *Collector {
+func NewCollector(
+	member *local.Member, router *delivery.Router, timers *pacemaker.Pacemaker, convictions *payload.Convictions,
+	isProposed func(protocol.Hash) bool, handleFormed func(*verify.AggregationJob),
+) *Collector {
 	return &Collector{
-		member: member, topology: topology, pacemaker: timers, convictions: convictions, handleFormed: handleFormed,
-		group: groupAggregator{groupScheduler: groupScheduler{member: member, topology: topology}, isProposed: isProposed}, ballots: make(map[protocol.Statement]*ballot),
+		member: member, router: router, pacemaker: timers, convictions: convictions, handleFormed: handleFormed,
+		group:   groupAggregator{groupScheduler: groupScheduler{member: member, router: router}, isProposed: isProposed},
+		ballots: make(map[protocol.Statement]*ballot),
 	}
 }
 
@@ -139,7 +143,7 @@ func (c *Collector) findBallot(statement protocol.Statement) *ballot {
 
 // HandleVote counts a vote, and reports whether its certificate is still needed. A retransmission costs no verification.
 func (c *Collector) HandleVote(sender *local.Peer, vote *wire.Vote) bool {
-	isSummed := vote.Statement.Type != typeComplaint && c.topology.NoteVote(sender, vote.Statement.Type)
+	isSummed := vote.Statement.Type != typeComplaint && c.router.RecordVote(sender, vote.Statement.Type)
 	if isSummed {
 		c.group.noteSender(sender)
 	}
@@ -159,7 +163,7 @@ func (c *Collector) HandleVote(sender *local.Peer, vote *wire.Vote) bool {
 // A sum is verified alone only if it has spoiled a certificate, and its sender is then an offender.
 func (c *Collector) HandleSum(sender *local.Peer, message *wire.GroupSum) bool {
 	current := c.findBallot(message.Statement)
-	group, isAccepted := c.topology.FindSumGroup(sender, message.Signers)
+	group, isAccepted := c.router.FindSumGroup(sender, message.Signers)
 	if current == nil || !isAccepted || current.sumSenders.Contains(sender.Index) && current.tallies[message.HeaderHash] == nil {
 		return current != nil
 	}
@@ -265,7 +269,7 @@ func (c *Collector) finishJob(job *verify.AggregationJob) {
 		m.MarkOffender(m.GetPeer(job.Verifier.MemberSet.Members[sum.SenderIndex].ID))
 	}
 	if sum := job.GetSum(); votes.isPartial && sum != nil && c.isUseful(&votes.statement) {
-		c.topology.SendSum(&wire.GroupSum{SignedStatement: *sum})
+		c.router.SendSum(&wire.GroupSum{SignedStatement: *sum})
 	}
 	if c.running = nil; job.IsComplete() {
 		c.handleFormed(job)

@@ -21,58 +21,41 @@ type Coordinator struct {
 	anchorPool
 	Audits    AuditServer
 	bundler   anchorBundler
-	sender    *delivery.Sender
-	topology  *delivery.Topology
+	router    *delivery.Router
 	pacemaker *pacemaker.Pacemaker
 	voter     *voter.Voter
-	// proposal is this member's latest, or nil. parentStatement is that of the one before it, if the tip was uncommitted then.
-	proposal        *ownProposal
-	parentStatement protocol.Statement
 	// clockNoticeAt is the latest attempt for which a clock notice was sent.
 	clockNoticeAt wire.Progress
 }
 
 // New returns the coordinator of member.
-func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, ownVoter *voter.Voter) *Coordinator {
+func New(
+	member *local.Member, router *delivery.Router, timers *pacemaker.Pacemaker, content *payload.Payload, ownVoter *voter.Voter,
+) *Coordinator {
 	return &Coordinator{
 		anchorPool: anchorPool{member: member, payload: content}, Audits: AuditServer{member: member},
-		sender: sender, topology: topology, pacemaker: timers, voter: ownVoter,
-		bundler: anchorBundler{groupScheduler: groupScheduler{member: member, topology: topology}},
+		router: router, pacemaker: timers, voter: ownVoter,
+		bundler: anchorBundler{groupScheduler: groupScheduler{member: member, router: router}},
 	}
-}
-
-// HasProposed reports whether this member's latest proposal, or that of its uncommitted parent, is for the round of statement.
-func (c *Coordinator) HasProposed(statement *protocol.Statement) bool {
-	isForRound := func(proposed protocol.Statement) bool {
-		return proposed.Round == statement.Round && proposed.MemberSetHash == statement.MemberSetHash
-	}
-	return c.proposal != nil && (isForRound(c.proposal.message.Statement) || isForRound(c.parentStatement))
-}
-
-// IsProposing reports whether this member has a proposal for the current round.
-func (c *Coordinator) IsProposing() bool {
-	return c.HasProposed(new(c.member.BuildStatement(protocol.TypeProposal, protocol.Hash{})))
 }
 
 // ProposeHeader asks the signer for this round's proposal, once there is one.
 func (c *Coordinator) ProposeHeader() {
 	m := c.member
-	var proposal *ownProposal
+	var proposal *delivery.Proposal
 	switch allowed := m.FindJustification(); {
-	case c.IsProposing():
+	case c.router.IsProposing():
 	case allowed.CanCompact:
-		proposal = &ownProposal{message: wire.Proposal{Header: *m.Head.Header}}
+		proposal = &delivery.Proposal{Message: wire.Proposal{Header: *m.Head.Header}}
 	case allowed.CanExtend:
 		proposal = c.buildNewProposal()
 	case len(allowed.Repeatable) > 0 && c.pacemaker.IsCommitWaitOver():
-		proposal = &ownProposal{message: wire.Proposal{Header: *allowed.Repeatable[0]}}
+		proposal = &delivery.Proposal{Message: wire.Proposal{Header: *allowed.Repeatable[0]}}
 	}
 	if proposal != nil {
-		if c.proposal != nil && m.HasUncommittedTip() {
-			c.parentStatement = c.proposal.message.Statement
-		}
-		request := m.BuildProposalRequest(&proposal.message.Header)
-		proposal.message.Statement, proposal.sentAt, proposal.voters, c.proposal = request.Statement, local.Never, m.Others, proposal
+		request := m.BuildProposalRequest(&proposal.Message.Header)
+		proposal.Message.Statement = request.Statement
+		c.router.StageProposal(proposal)
 		m.RequestSignature(request)
 	}
 }
@@ -173,7 +156,7 @@ func (c *Coordinator) sendClockNotice(submissions []*submission, rule safety.Tim
 	}
 }
 
-func (c *Coordinator) buildNewProposal() *ownProposal {
+func (c *Coordinator) buildNewProposal() *delivery.Proposal {
 	m := c.member
 	anchors, timeUnixMillis := c.selectAnchors()
 	if anchors == nil {
@@ -185,14 +168,15 @@ func (c *Coordinator) buildNewProposal() *ownProposal {
 		return nil
 	}
 	stampRoots, leafIndexes := c.listStampRoots()
-	proposal := &ownProposal{stampsTree: protocol.NewStampsTree(stampRoots), leafIndexes: leafIndexes}
+	proposal := &delivery.Proposal{StampsTree: protocol.NewStampsTree(stampRoots), LeafIndexes: leafIndexes}
 
 	header := m.DeriveHeader(inputs.Ticket)
-	header.TimeUnixMillis, header.AnchorsRoot, header.StampsRoot = timeUnixMillis, protocol.ComputeAnchorsRoot(anchors), proposal.stampsTree.GetRoot()
+	header.TimeUnixMillis, header.AnchorsRoot = timeUnixMillis, protocol.ComputeAnchorsRoot(anchors)
+	header.StampsRoot = proposal.StampsTree.GetRoot()
 	header.NextMemberSetHash = c.payload.Successors.ChooseNextSet(timeUnixMillis)
-	header.Convicted, proposal.message.Evidence = c.payload.Convictions.ChooseConvictions()
-	c.payload.Seals.RecordSeals(&header, &proposal.message, inputs.Seal)
-	proposal.message.Header = header
+	header.Convicted, proposal.Message.Evidence = c.payload.Convictions.ChooseConvictions()
+	c.payload.Seals.RecordSeals(&header, &proposal.Message, inputs.Seal)
+	proposal.Message.Header = header
 	c.Audits.setResponse(&wire.AuditResponse{HeaderHash: header.ComputeHash(), Anchors: anchors, StampRoots: stampRoots})
 	return proposal
 }

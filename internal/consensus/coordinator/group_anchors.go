@@ -42,14 +42,14 @@ func (pool *anchorPool) lacksRoundAnchor(held *submission) bool {
 // SendBundle sends the coordinator the valid anchors of this collector's group that are due.
 func (c *Coordinator) SendBundle() {
 	m, b := c.member, &c.bundler
-	if !c.topology.BundlesAnchors() || !c.topology.IsCollector(m.Self) || m.GetCoordinatorPeer() == m.Self || c.payload.Seals.IsDueBatchMissing() {
+	if !c.router.ShouldBundleAnchors() || c.payload.Seals.IsDueBatchMissing() {
 		return
 	}
 	if b.attempt != m.GetAttemptID() {
 		b.attempt, b.phase, b.unsent, b.hasArrival = m.GetAttemptID(), b.newPhase(), nil, true
 	}
 	if b.hasArrival {
-		for _, peer := range c.topology.ListGroup() {
+		for _, peer := range c.router.ListGroup() {
 			if held := c.submissions.GetState(peer); !c.lacksRoundAnchor(held) && !b.phase.senders.Contains(peer.Index) {
 				b.phase.addSender(peer)
 				b.unsent = append(b.unsent, held)
@@ -67,14 +67,14 @@ func (c *Coordinator) SendBundle() {
 		anchors = append(anchors, wire.Anchor{Anchor: *held.anchor, Availability: cmp.Or(c.payload.Seals.FindCitedAvailability(held.anchor), held.availability)})
 	}
 	if b.unsent = nil; len(anchors) > 0 {
-		c.sender.SendOnce(wire.BuildAnchorBundle(anchors), m.GetCoordinatorPeer())
+		c.router.SendAnchorBundle(wire.BuildAnchorBundle(anchors))
 	}
 }
 
 // HandleBundle keeps a collector's bundle for the current or the next round.
 func (c *Coordinator) HandleBundle(sender *local.Peer, bundle *wire.AnchorBundle) {
 	m, heldCount := c.member, 0
-	if !c.topology.IsCollector(sender) || bundle.Round-m.Round > 1 {
+	if !c.router.IsCollector(sender) || bundle.Round-m.Round > 1 {
 		return
 	}
 	c.bundles = slices.DeleteFunc(c.bundles, func(held receivedBundle) bool {

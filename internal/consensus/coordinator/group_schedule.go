@@ -45,9 +45,9 @@ type groupMember struct {
 
 // groupScheduler decides when a collector passes on what its group has sent, and asks for what is missing.
 type groupScheduler struct {
-	member   *local.Member
-	topology *delivery.Topology
-	members  local.PeerMap[groupMember]
+	member  *local.Member
+	router  *delivery.Router
+	members local.PeerMap[groupMember]
 }
 
 func (s *groupScheduler) newPhase() groupPhase {
@@ -75,7 +75,7 @@ func (s *groupScheduler) takeFlush(phase *groupPhase) bool {
 
 func (s *groupScheduler) followMissing(phase *groupPhase) {
 	m := s.member
-	missing := local.FilterPeers(s.topology.ListGroup(), func(peer *local.Peer) bool {
+	missing := local.FilterPeers(s.router.ListGroup(), func(peer *local.Peer) bool {
 		return !phase.senders.Contains(peer.Index) && peer.IsLinked() && m.Round-s.members.GetState(peer).latestRound <= expectedRoundCount
 	})
 	if !phase.isStarted {
@@ -103,5 +103,5 @@ func (s *groupScheduler) requestRepeats(missing []*local.Peer) {
 	for _, peer := range missing {
 		s.members.GetState(peer).requestCount++
 	}
-	s.topology.RequestRepeats(missing)
+	s.router.RequestRepeats(missing)
 }

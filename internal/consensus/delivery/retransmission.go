@@ -1,8 +1,3 @@
-// Package delivery decides to whom, and how often, a member sends the messages of a round.
-//
-// A lost packet costs one retransmission interval, not a round trip: a member repeats its message until something
-// supersedes it, and the members that serve it answer a repetition with what supersedes it. Collectors form certificates
-// near their readers. Nothing here is trusted: a round succeeds through its coordinator if every collector is faulty.
 package delivery
 
 import (
@@ -22,40 +17,37 @@ const secondCopyDelay = 5 * time.Millisecond
 type transmission struct {
 	message      *wire.Message
 	recipients   []*local.Peer
-	isSuperseded func() bool
+	isSuperseded StopCondition
 	startedAt    time.Duration
 	// nextNearAt and nextDistantAt are when those recipients get their next copy.
 	nextNearAt, nextDistantAt time.Duration
 	hasUsedStream             bool
 }
 
-// Sender sends one member's messages.
-type Sender struct {
+// sender chooses the transport of each copy of a message, and repeats it.
+type sender struct {
 	member         *local.Member
 	transmissions  []*transmission
 	datagramPacers local.PeerMap[admission.DatagramPacer]
 }
 
-// NewSender returns the sender of member.
-func NewSender(member *local.Member) *Sender { return &Sender{member: member} }
-
-func (s *Sender) getInterval() time.Duration {
+func (s *sender) getInterval() time.Duration {
 	return admission.ComputeRetransmissionInterval(len(s.member.Members))
 }
 
-// UsesDatagrams reports whether messages to peer can be lost.
-func (s *Sender) UsesDatagrams(peer *local.Peer) bool {
+// usesDatagrams reports whether messages to peer can be lost.
+func (s *sender) usesDatagrams(peer *local.Peer) bool {
 	return peer.HasDatagrams && (!s.member.IsLocalNetwork || !peer.IsNear())
 }
 
 // admitDatagram reports whether peer gets datagrams and has budget for another, and then charges for it.
 // Whatever the parameters and the outages, this member thus stays below the rate at which a peer expels it.
-func (s *Sender) admitDatagram(peer *local.Peer) bool {
-	return s.UsesDatagrams(peer) && s.datagramPacers.GetState(peer).AdmitDatagram(s.member.Now.Monotonic, len(s.member.Members))
+func (s *sender) admitDatagram(peer *local.Peer) bool {
+	return s.usesDatagrams(peer) && s.datagramPacers.GetState(peer).AdmitDatagram(s.member.Now.Monotonic, len(s.member.Members))
 }
 
-// SendOnce sends body to recipients, as a datagram where those are used and the budget allows it.
-func (s *Sender) SendOnce(body wire.Body, recipients ...*local.Peer) {
+// sendOnce sends body to recipients, as a datagram where those are used and the budget allows it.
+func (s *sender) sendOnce(body wire.Body, recipients ...*local.Peer) {
 	message, others := s.member.BuildMessage(body), make([]*local.Peer, 0, len(recipients))
 	s.member.SendMessage(message, wire.DeliveryDatagram, recipients, func(peer *local.Peer) bool {
 		isAdmitted := s.admitDatagram(peer)
@@ -67,19 +59,19 @@ func (s *Sender) SendOnce(body wire.Body, recipients ...*local.Peer) {
 	s.member.SendMessage(message, wire.DeliveryStream, others, nil)
 }
 
-// SendAgain repeats a SendOnce where it used datagrams.
-func (s *Sender) SendAgain(body wire.Body, recipients ...*local.Peer) {
+// sendAgain repeats a sendOnce where it used datagrams.
+func (s *sender) sendAgain(body wire.Body, recipients ...*local.Peer) {
 	s.member.SendMessage(s.member.BuildMessage(body), wire.DeliveryRetransmission, recipients, s.admitDatagram)
 }
 
-// SendUntil sends body now, and retransmits it until isSuperseded or the next message of its kind.
-func (s *Sender) SendUntil(isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
-	s.SendOnce(body, recipients...)
+// sendUntil sends body now, and retransmits it until isSuperseded or the next message of its kind.
+func (s *sender) sendUntil(isSuperseded StopCondition, body wire.Body, recipients ...*local.Peer) {
+	s.sendOnce(body, recipients...)
 	s.addTransmission(0, secondCopyDelay, isSuperseded, body, recipients)
 }
 
-// RetransmitUntil is SendUntil without the first copy, and without any before minDelay.
-func (s *Sender) RetransmitUntil(minDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
+// retransmitUntil is sendUntil without the first copy, and without any before minDelay.
+func (s *sender) retransmitUntil(minDelay time.Duration, isSuperseded StopCondition, body wire.Body, recipients ...*local.Peer) {
 	s.addTransmission(minDelay, max(minDelay, s.getInterval()), isSuperseded, body, recipients)
 }
 
@@ -99,20 +91,22 @@ func getVoteType(body wire.Body) protocol.StatementType {
 	}
 }
 
-func (s *Sender) addTransmission(nearDelay, distantDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients []*local.Peer) {
+func (s *sender) addTransmission(
+	nearDelay, distantDelay time.Duration, isSuperseded StopCondition, body wire.Body, recipients []*local.Peer,
+) {
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return isSameKind(t.message.Body, body) })
 	t := &transmission{message: s.member.BuildMessage(body), recipients: recipients, isSuperseded: isSuperseded, startedAt: s.member.Now.Monotonic, nextNearAt: local.Never, nextDistantAt: local.Never}
 	if !slices.ContainsFunc(recipients, func(peer *local.Peer) bool { return !peer.IsNear() }) {
 		distantDelay = max(distantDelay, s.member.GetRetransmissionBound())
 	}
-	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.UsesDatagrams) {
+	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.usesDatagrams) {
 		t.nextNearAt, t.nextDistantAt = s.member.ScheduleAfter(max(nearDelay, s.getInterval()+s.member.GetCongestionDelay())), s.member.ScheduleAfter(max(distantDelay, s.member.GetCongestionDelay()))
 	}
 }
 
 // addRecipient sends peer body, which is being retransmitted, and its further copies.
-func (s *Sender) addRecipient(body wire.Body, peer *local.Peer) {
-	s.SendOnce(body, peer)
+func (s *sender) addRecipient(body wire.Body, peer *local.Peer) {
+	s.sendOnce(body, peer)
 	for _, t := range s.transmissions {
 		if t.message.Body == body {
 			t.recipients, t.nextDistantAt = append(slices.Clip(t.recipients), peer), s.member.ScheduleAfter(secondCopyDelay)
@@ -120,8 +114,8 @@ func (s *Sender) addRecipient(body wire.Body, peer *local.Peer) {
 	}
 }
 
-// HandleRepeatRequest sends peer another copy of the messages that are not yet superseded.
-func (s *Sender) HandleRepeatRequest(peer *local.Peer) {
+// handleRepeatRequest sends peer another copy of the messages that are not yet superseded.
+func (s *sender) handleRepeatRequest(peer *local.Peer) {
 	for _, t := range s.transmissions {
 		if slices.Contains(t.recipients, peer) && !t.isSuperseded() {
 			s.member.SendMessage(t.message, wire.DeliveryRetransmission, []*local.Peer{peer}, s.admitDatagram)
@@ -129,8 +123,8 @@ func (s *Sender) HandleRepeatRequest(peer *local.Peer) {
 	}
 }
 
-// HandleNewLink sends peer the messages that are not yet superseded, which it has missed or lost with its previous link.
-func (s *Sender) HandleNewLink(peer *local.Peer) {
+// handleNewLink sends peer the messages that are not yet superseded, which it has missed or lost with its previous link.
+func (s *sender) handleNewLink(peer *local.Peer) {
 	for _, t := range s.transmissions {
 		if slices.Contains(t.recipients, peer) && !t.isSuperseded() {
 			s.member.SendMessage(t.message, wire.DeliveryStream, []*local.Peer{peer}, nil)
@@ -138,10 +132,10 @@ func (s *Sender) HandleNewLink(peer *local.Peer) {
 	}
 }
 
-// RetransmitMessages sends the copies that are due. Near recipients answer at once, so their interval grows
+// retransmitMessages sends the copies that are due. Near recipients answer at once, so their interval grows
 // by half. Copies to distant ones only repair loss, so their interval doubles. One copy
 // of a message that has gone unanswered for a delay bound takes the TLS link, in case datagrams no longer pass.
-func (s *Sender) RetransmitMessages() {
+func (s *sender) retransmitMessages() {
 	m, interval := s.member, s.getInterval()+s.member.GetCongestionDelay()
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return t.isSuperseded() })
 	for _, t := range s.transmissions {
@@ -154,7 +148,7 @@ func (s *Sender) RetransmitMessages() {
 			t.hasUsedStream, isNearDue, delivery = true, true, wire.DeliveryStream
 		}
 		m.SendMessage(t.message, delivery, t.recipients, func(peer *local.Peer) bool {
-			isDue := s.UsesDatagrams(peer) && (peer.IsNear() && isNearDue || !peer.IsNear() && isDistantDue)
+			isDue := s.usesDatagrams(peer) && (peer.IsNear() && isNearDue || !peer.IsNear() && isDistantDue)
 			return isDue && (delivery == wire.DeliveryStream || s.admitDatagram(peer))
 		})
 		scheduleCopy := func(delay time.Duration) time.Duration {

@@ -30,26 +30,26 @@ func (rounds *unansweredRounds) addRound(round uint64) {
 }
 
 // RecordCertificateCopy takes the sender of each copy of a certificate, whether or not it is new.
-func (t *Topology) RecordCertificateCopy(sender *local.Peer) {
+func (t *topology) RecordCertificateCopy(sender *local.Peer) {
 	if t.IsCollector(sender) && t.isInGroup(sender) {
 		t.unanswered.count = 0
 	}
 }
 
-func (t *Topology) areCollectorsSilent() bool {
+func (t *topology) areCollectorsSilent() bool {
 	m := t.member
-	return t.unanswered.count > maxUnansweredRoundCount && t.HasGroups() && !m.IsLocalNetwork && !t.IsCollector(m.Self)
+	return t.unanswered.count > maxUnansweredRoundCount && t.hasGroups() && !m.IsLocalNetwork && !t.IsCollector(m.Self)
 }
 
 // listOtherCollectors returns the linked collectors of the other groups, the most distant first.
-func (t *Topology) listOtherCollectors() []*local.Peer {
+func (t *topology) listOtherCollectors() []*local.Peer {
 	collectors := local.FilterPeers(t.allCollectors, func(peer *local.Peer) bool { return peer.IsLinked() && !t.isInGroup(peer) })
 	slices.SortStableFunc(collectors, compareDistantFirst)
 	return collectors
 }
 
 // isNearForeignVoter reports whether peer is in another group, is near enough to be served, and has lately voted to this member.
-func (t *Topology) isNearForeignVoter(peer *local.Peer) bool {
+func (t *topology) isNearForeignVoter(peer *local.Peer) bool {
 	m := t.member
 	return m.Round < t.peers.GetState(peer).foreignVoterEndRound && peer.IsLinked() &&
 		peer.RoundTrip <= m.GetParameters().GetMaxRoundTrip()*maxServedRoundTripPercent/100

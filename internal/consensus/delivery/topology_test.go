@@ -19,15 +19,15 @@ func TestCollectorOnLocalNetworkForwardsForDistantCoordinator(t *testing.T) {
 			m.Verifier.MemberSet.Members[index].Site = "london"
 		}
 	}
-	topology := NewTopology(m, sender)
-	topology.StartSet()
-	topology.peers.GetState(m.Self).isCollector, m.IsLocalNetwork, m.Random = true, true, rand.New(rand.NewPCG(1, 1))
+	router := NewRouter(m)
+	router.StartSet()
+	router.peers.GetState(m.Self).isCollector, m.IsLocalNetwork, m.Random = true, true, rand.New(rand.NewPCG(1, 1))
 	// No member has subscribed in the head's epoch.
 	m.Head.Header.EpochStart = 1
 	for m.GetCoordinatorPeer().Index < siteSize {
 		m.Round++
 	}
-	require.Empty(t, topology.ListServed())
+	require.Empty(t, router.listServed())
 	m.GetCoordinatorPeer().RoundTrip = 260 * time.Millisecond
-	require.ElementsMatch(t, local.FilterPeers(m.Others, topology.isInGroup), topology.ListServed())
+	require.ElementsMatch(t, local.FilterPeers(m.Others, router.isInGroup), router.listServed())
 }

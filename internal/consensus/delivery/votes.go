@@ -22,12 +22,12 @@ const (
 type deferredCopy struct {
 	body         wire.Body
 	coordinator  *local.Peer
-	isSuperseded func() bool
+	isSuperseded StopCondition
 	dueAt        time.Duration
 }
 
 // sendIfDue reports whether it has sent the copy.
-func (deferred *deferredCopy) sendIfDue(sender *Sender) (isSent bool) {
+func (deferred *deferredCopy) sendIfDue(sender *sender) (isSent bool) {
 	if deferred.body == nil || deferred.isSuperseded() {
 		deferred.body = nil
 	} else if isSent = sender.member.HasReached(deferred.dueAt); isSent {
@@ -71,101 +71,103 @@ func (state *bypass) bypassCollectors(m *local.Member, minPeriodCount float64) {
 	state.directUntil = m.Now.Monotonic + state.directLength
 }
 
-func (t *Topology) getOverdueDelay() time.Duration { return t.member.GetPhaseTimeout(1) - overdueLead }
+func (r *Router) getOverdueDelay() time.Duration { return r.member.GetPhaseTimeout(1) - overdueLead }
 
-func (t *Topology) getFallbackDelay() time.Duration {
-	return t.member.GetPhaseTimeout(1) + t.member.GetParameters().GetMaxRoundTrip()/2
+func (r *Router) getFallbackDelay() time.Duration {
+	return r.member.GetPhaseTimeout(1) + r.member.GetParameters().GetMaxRoundTrip()/2
 }
 
-// ListVoteRecipients returns the recipients of a prepare or commit vote of round.
+// listVoteRecipients returns the recipients of a prepare or commit vote of round.
 // A member without datagrams repeats nothing, so it cannot wait to see its collectors fail.
-func (t *Topology) ListVoteRecipients(round uint64) []*local.Peer {
-	m, coordinator := t.member, t.member.GetPeer(t.member.GetCoordinator(round))
-	if t.HasGroups() && t.sender.UsesDatagrams(coordinator) && m.Now.Monotonic >= t.fallback.directUntil && !t.areCollectorsSilent() {
-		if collectors := t.appendCollectors(nil); len(collectors) > 0 {
+func (r *Router) listVoteRecipients(round uint64) []*local.Peer {
+	m, coordinator := r.member, r.member.GetPeer(r.member.GetCoordinator(round))
+	if r.hasGroups() && r.sender.usesDatagrams(coordinator) && m.Now.Monotonic >= r.fallback.directUntil && !r.areCollectorsSilent() {
+		if collectors := r.appendCollectors(nil); len(collectors) > 0 {
 			return collectors
 		}
 	}
-	return t.appendCollectors([]*local.Peer{coordinator})
+	return r.appendCollectors([]*local.Peer{coordinator})
 }
 
 // SendVote sends a prepare or commit vote until isSuperseded. The collectors of a group ask for a lost one, so near recipients get no early copy.
-func (t *Topology) SendVote(isSuperseded func() bool, vote *wire.Vote) {
-	t.unanswered.addRound(vote.Statement.Round)
-	m, recipients := t.member, t.ListVoteRecipients(vote.Statement.Round)
-	if t.areCollectorsSilent() {
+func (r *Router) SendVote(isSuperseded StopCondition, vote *wire.Vote) {
+	r.unanswered.addRound(vote.Statement.Round)
+	m, recipients := r.member, r.listVoteRecipients(vote.Statement.Round)
+	if r.areCollectorsSilent() {
 		// The copies to the other collectors of a group stand in for a retransmission.
-		isUncovered := func(peer *local.Peer) bool { return !slices.Contains(recipients, peer) }
-		t.sender.SendOnce(vote, local.FilterPeers(t.listOtherCollectors(), isUncovered)...)
+		r.sender.sendOnce(vote, subtractPeers(r.listOtherCollectors(), recipients)...)
 	}
-	if !t.HasGroups() || m.Now.Monotonic < t.fallback.directUntil {
-		t.sender.SendUntil(isSuperseded, vote, recipients...)
+	if !r.hasGroups() || m.Now.Monotonic < r.fallback.directUntil {
+		r.sender.sendUntil(isSuperseded, vote, recipients...)
 		return
 	}
-	t.sender.SendOnce(vote, recipients...)
-	t.sender.addTransmission(t.getOverdueDelay(), secondCopyDelay, isSuperseded, vote, recipients)
+	r.sender.sendOnce(vote, recipients...)
+	r.sender.addTransmission(r.getOverdueDelay(), secondCopyDelay, isSuperseded, vote, recipients)
 	if coordinator := m.GetPeer(m.GetCoordinator(vote.Statement.Round)); !slices.Contains(recipients, coordinator) {
-		deferred := t.fallback.getVote(vote.Statement.Type)
-		deferred.deferredCopy = deferredCopy{vote, coordinator, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())}
+		deferred := r.fallback.getVote(vote.Statement.Type)
+		deferred.deferredCopy = deferredCopy{vote, coordinator, isSuperseded, m.ScheduleAfter(r.getFallbackDelay())}
 		deferred.statement = vote.Statement
 	}
 }
 
-// SendFallbacks sends the coordinator a vote or an anchor that the collectors have not answered in time.
-func (t *Topology) SendFallbacks() {
-	for _, vote := range []*deferredVote{&t.fallback.prepare, &t.fallback.commit} {
-		if vote.sendIfDue(t.sender) {
+// sendVoteFallbacks sends the coordinator a vote that the collectors have not answered in time.
+func (r *Router) sendVoteFallbacks() {
+	for _, vote := range []*deferredVote{&r.fallback.prepare, &r.fallback.commit} {
+		if vote.sendIfDue(r.sender) {
 			vote.sentStatement = vote.statement
 			// A second such delay would cost the next batch its slot.
-			t.fallback.directUntil = max(t.fallback.directUntil, t.member.Now.Monotonic+t.member.ScalePeriod(1))
+			r.fallback.directUntil = max(r.fallback.directUntil, r.member.Now.Monotonic+r.member.ScalePeriod(1))
 		}
 	}
-	t.sendAnchorFallback()
 }
 
-// NoteCertificate takes the source of each new certificate. A slow round also causes a fallback, but then the collectors deliver first.
-func (t *Topology) NoteCertificate(source *local.Peer, statement *protocol.Statement) {
-	if *statement == t.fallback.getVote(statement.Type).sentStatement && source.ID == t.member.GetCoordinator(statement.Round) {
-		t.fallback.bypassCollectors(t.member, minDirectLength)
+// recordCertificateSource takes the source of each new certificate.
+// A slow round also causes a fallback, but then the collectors deliver first.
+func (r *Router) recordCertificateSource(source *local.Peer, statement *protocol.Statement) {
+	if *statement == r.fallback.getVote(statement.Type).sentStatement && source.ID == r.member.GetCoordinator(statement.Round) {
+		r.fallback.bypassCollectors(r.member, minDirectLength)
 	}
 }
 
-// NoteVote records that sender has sent this member a vote, and reports whether that is for the sum of their group.
-func (t *Topology) NoteVote(sender *local.Peer, voteType protocol.StatementType) (isSummed bool) {
-	state := t.peers.GetState(sender)
-	state.voteRound = t.member.Round
-	if !voteType.SkipsRound() && !t.isInGroup(sender) {
-		state.foreignVoterEndRound = t.member.Round + directRoundCount + 1
+// RecordVote records that sender has sent this member a vote, and reports whether that is for the sum of their group.
+func (r *Router) RecordVote(sender *local.Peer, voteType protocol.StatementType) (isSummed bool) {
+	state := r.peers.GetState(sender)
+	state.voteRound = r.member.Round
+	if !voteType.SkipsRound() && !r.isInGroup(sender) {
+		state.foreignVoterEndRound = r.member.Round + directRoundCount + 1
 	}
-	return t.HasGroups() && t.isInGroup(sender) && t.IsCollector(t.member.Self)
+	return r.hasGroups() && r.isInGroup(sender) && r.IsCollector(r.member.Self)
 }
 
-// IsServedDirectly reports whether this member, as the coordinator, sends peer its proposal and certificates.
-func (t *Topology) IsServedDirectly(peer *local.Peer) bool {
-	return !t.HasGroups() || !t.sender.UsesDatagrams(peer) || t.IsCollector(peer) || t.IsServed(peer) || t.member.Round-t.peers.GetState(peer).voteRound <= directRoundCount
+// isServedDirectly reports whether this member, as the coordinator, sends peer its proposal and certificates.
+func (r *Router) isServedDirectly(peer *local.Peer) bool {
+	hasVotedDirectly := r.member.Round-r.peers.GetState(peer).voteRound <= directRoundCount
+	return !r.hasGroups() || !r.sender.usesDatagrams(peer) || r.IsCollector(peer) || r.isServed(peer) || hasVotedDirectly
 }
 
 // SendSum sends this collector's sum to the coordinator and the other groups' collectors. The sums of a group's other
 // collectors stand in for a second copy. It replaces the previous sum of its type.
-func (t *Topology) SendSum(sum *wire.GroupSum) {
-	m, coordinator := t.member, t.member.GetPeer(t.member.GetCoordinator(sum.Round))
-	recipients := t.listOtherCollectors()
+func (r *Router) SendSum(sum *wire.GroupSum) {
+	m, coordinator := r.member, r.member.GetPeer(r.member.GetCoordinator(sum.Round))
+	recipients := r.listOtherCollectors()
 	if coordinator != m.Self && !slices.Contains(recipients, coordinator) {
 		recipients = append(recipients, coordinator)
 	}
 	slices.SortStableFunc(recipients, compareDistantFirst)
-	t.sender.SendOnce(sum, recipients...)
-	t.sender.RetransmitUntil(t.getOverdueDelay(), func() bool { return !m.IsVoteUseful(&sum.Statement) || m.Round > sum.Round+1 }, sum, recipients...)
+	r.sender.sendOnce(sum, recipients...)
+	isSuperseded := func() bool { return !m.IsVoteUseful(&sum.Statement) || m.Round > sum.Round+1 }
+	r.sender.retransmitUntil(r.getOverdueDelay(), isSuperseded, sum, recipients...)
 }
 
 // FindSumGroup returns the group of sender. It fails unless sender is a collector, and signers are in its group.
-func (t *Topology) FindSumGroup(sender *local.Peer, signers protocol.Bitmap) (group int, isAccepted bool) {
-	group = t.groups.GetGroup(sender.Index)
-	members := t.groups.GetMembers(group)
-	return group, t.HasGroups() && t.IsCollector(sender) && signers.GetSize() == members.GetSize() && signers.Subtract(members).CountMembers() == 0
+func (r *Router) FindSumGroup(sender *local.Peer, signers protocol.Bitmap) (group int, isAccepted bool) {
+	group = r.groups.GetGroup(sender.Index)
+	members := r.groups.GetMembers(group)
+	areInGroup := signers.GetSize() == members.GetSize() && signers.Subtract(members).CountMembers() == 0
+	return group, r.hasGroups() && r.IsCollector(sender) && areInGroup
 }
 
 // RequestRepeats asks members of this collector's group to repeat their messages.
-func (t *Topology) RequestRepeats(members []*local.Peer) {
-	t.sender.SendAgain(new(wire.RepeatRequest), members...)
+func (r *Router) RequestRepeats(members []*local.Peer) {
+	r.sender.sendAgain(new(wire.RepeatRequest), members...)
 }

@@ -59,7 +59,7 @@ func (inputs Inputs) areOmitted(header *protocol.Header, winner *verify.Ticket) 
 // Payload holds one member's knowledge of the next header's content.
 type Payload struct {
 	member      *local.Member
-	sender      *delivery.Sender
+	router      *delivery.Router
 	Tickets     Tickets
 	Seals       Seals
 	Stamps      Stamps
@@ -74,15 +74,15 @@ type Payload struct {
 }
 
 // New returns the payload of member. source may be nil.
-func New(member *local.Member, sender *delivery.Sender, source StampSource) *Payload {
+func New(member *local.Member, router *delivery.Router, source StampSource) *Payload {
 	p := &Payload{
-		member: member, sender: sender,
-		Tickets: Tickets{member: member, sender: sender, elections: make(map[uint64]*election)},
+		member: member, router: router,
+		Tickets: Tickets{member: member, router: router, elections: make(map[uint64]*election)},
 		Seals: Seals{
-			member: member, sender: sender, verified: make(map[uint64][]protocol.SealClaim), available: make(map[sealKey]*protocol.Availability),
+			member: member, router: router, verified: make(map[uint64][]protocol.SealClaim), available: make(map[sealKey]*protocol.Availability),
 			heldSince: make(map[uint64]time.Duration), holds: make(map[uint64]sealHold),
 		},
-		Stamps:      Stamps{member: member, sender: sender, source: source, cuts: make(map[uint64]*batchStamps)},
+		Stamps:      Stamps{member: member, router: router, source: source, cuts: make(map[uint64]*batchStamps)},
 		Convictions: Convictions{member: member, proofs: make(map[protocol.MemberID]*heldProof)},
 		Successors:  Successors{member: member},
 	}

@@ -13,14 +13,13 @@ import (
 // then stands for the leader's signature, the availability and the due batch's certificate, and no other claim matters.
 func (s *Seals) isDueSealFinal() bool { return s.member.Child.HasInheritedOutcome() }
 
-// sendToCoordinator repeats this member's seal by datagram for half a period, while a header can record it early,
-// because a stream's retransmission of a lost packet would miss the next proposal.
+// sendToCoordinator repeats this member's seal for half a period, while a header can record it early.
 func (s *Seals) sendToCoordinator(seal *wire.Seal) {
 	m := s.member
 	canBeEarly := func() bool { return m.Head.Header.Batch-seal.Batch < uint64(m.GetParameters().CountEarlySeals()) }
-	if coordinator := m.GetCoordinatorPeer(); canBeEarly() && coordinator != m.Self {
+	if canBeEarly() {
 		endsAt := m.Now.Monotonic + m.ScalePeriod(0.5)
-		s.sender.SendUntil(func() bool { return m.Now.Monotonic >= endsAt || !canBeEarly() }, seal, coordinator)
+		s.router.SendSeal(func() bool { return m.Now.Monotonic >= endsAt || !canBeEarly() }, seal)
 	}
 }
 

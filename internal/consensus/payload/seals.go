@@ -19,7 +19,7 @@ const maxSealCount = 2
 // Seals holds the seals that no header records yet, and offers them to each member that may have missed them.
 type Seals struct {
 	member *local.Member
-	sender *delivery.Sender
+	router *delivery.Router
 	// verified holds, by batch, seals of distinct digests, the lowest first.
 	verified map[uint64][]protocol.SealClaim
 	// heldSince holds, for each batch in verified, the monotonic time of its first seal.

@@ -88,7 +88,7 @@ type certifiedStamps struct {
 // Stamps gets this member's stamp roots into headers.
 type Stamps struct {
 	member *local.Member
-	sender *delivery.Sender
+	router *delivery.Router
 	// source may be nil.
 	source StampSource
 	// lead is in periods.
@@ -131,11 +131,11 @@ func (s *Stamps) SendRoot(slot *pacemaker.Slot, isSkipping bool) {
 	}
 	message, coordinator := &wire.StampRoot{Batch: m.Child.Batch, Root: *stamps.root}, m.GetPeer(m.GetCoordinator(round))
 	// A lost root delays its stamps by a slot. A carrier would also audit, and so delay the batch.
+	var isSuperseded delivery.StopCondition
 	if sentAt := m.GetAttemptID(); stamps.isCarrying {
-		s.sender.SendUntil(func() bool { return slot.IsOpen || m.GetAttemptID() != sentAt }, message, coordinator)
-	} else {
-		s.sender.SendOnce(message, coordinator)
+		isSuperseded = func() bool { return slot.IsOpen || m.GetAttemptID() != sentAt }
 	}
+	s.router.SendStampRoot(isSuperseded, message, coordinator)
 }
 
 func (s *Stamps) hasPending() bool { return s.source != nil && s.source.HasPending() }
@@ -209,7 +209,7 @@ func (s *Stamps) HandleBatch(batch *safety.Batch) {
 	stamps := &certifiedStamps{*s.getCuts(header.Batch), batch, result, m.Now.Monotonic + m.GetBaseDelayBound()}
 	s.certified = stamps
 	maps.DeleteFunc(s.cuts, func(cutBatch uint64, _ *batchStamps) bool { return cutBatch <= header.Batch })
-	if len(stamps.roots) == 0 || stamps.answeredHash == batch.Hash || !s.sender.UsesDatagrams(m.GetPeer(header.Coordinator)) {
+	if len(stamps.roots) == 0 || stamps.answeredHash == batch.Hash || !s.router.CanLoseMessages(m.GetPeer(header.Coordinator)) {
 		s.reportResult()
 	}
 }

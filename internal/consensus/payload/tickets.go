@@ -56,7 +56,7 @@ type election struct {
 	isDrawn      bool
 	copyCount    int
 	nextCopyAt   time.Duration
-	sample       repeatSample
+	announcement delivery.Announcement
 }
 
 // earlyTicket is an announcement that overtook the certificate that opens its election.
@@ -68,7 +68,7 @@ type earlyTicket struct {
 // Tickets runs the elections of the next [safety.OpenElectionCount] batches.
 type Tickets struct {
 	member    *local.Member
-	sender    *delivery.Sender
+	router    *delivery.Router
 	seals     *Seals
 	elections map[uint64]*election
 	// early holds, for each peer, tickets by their batch modulo the array's length.
@@ -174,9 +174,8 @@ func (t *Tickets) HandleTicket(sender *local.Peer, setNumber uint32, message *wi
 	}
 	current.announcers.Add(sender.Index)
 	if verified := t.verifyClaim(current, protocol.TicketClaim{Member: sender.ID, Proof: message.Proof}); verified != nil && verified.GetPrefix() == message.Prefix {
-		if current.addTicket(verified); message.IsSampled {
-			t.sender.SendAgain(new(wire.RepeatRequest), sender)
-		}
+		current.addTicket(verified)
+		t.router.AnswerTicket(sender, message)
 	} else {
 		m.MarkOffender(sender)
 	}
@@ -233,7 +232,8 @@ func (t *Tickets) announceTicket(batch uint64, windowStart time.Duration) (isDra
 		// in the expected rank, the fewest other tickets are announced while the lowest is still on its way.
 		windowShare := 1 - math.Exp(-announcerCount*float64(prefix)/float64(limit)/2)
 		if prefix <= limit && m.HasReached(max(current.nextCopyAt, windowStart+m.ScalePeriod(announcementWindow*windowShare))) {
-			t.sendCopy(current)
+			ticket := wire.Ticket{Batch: batch, Prefix: prefix, Proof: current.own.GetClaim().Proof}
+			t.router.SendTicket(&current.announcement, ticket, current.copyCount)
 			current.copyCount, current.nextCopyAt = current.copyCount+1, m.ScheduleAfter(m.ScalePeriod(announcementSpacing)+m.GetCongestionDelay())
 		}
 	}
@@ -243,3 +243,12 @@ func (t *Tickets) announceTicket(batch uint64, windowStart time.Duration) (isDra
 // RepeatAnnouncement announces the lowest ticket again, in case links were down. Otherwise
 // every anchor cites another ticket, and checking those makes the proposal stale.
 func (t *Tickets) RepeatAnnouncement() { t.findElection(t.member.Child.Batch).copyCount = 0 }
+
+// HandleRepeatRequest takes the report that sender lacked the first copy of an announcement.
+func (t *Tickets) HandleRepeatRequest(sender *local.Peer) {
+	for offset := range uint64(safety.OpenElectionCount) {
+		if current := t.elections[t.member.Child.Batch+offset]; current != nil && current.own == current.lowest {
+			t.router.HandleTicketMiss(&current.announcement, sender)
+		}
+	}
+}

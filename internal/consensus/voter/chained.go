@@ -6,7 +6,6 @@ import (
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/wire"
 )
 
 // chainedAnchor is this member's latest anchor for a batch whose parent was not the tip yet.
@@ -57,17 +56,6 @@ func (v *Voter) takeChainedAnchor() {
 	coordinator := m.GetPeer(order.GetCoordinator(anchor.Batch, anchor.Round))
 	v.chained = chainedAnchor{batch: anchor.Batch, round: anchor.Round, coordinator: coordinator, takenAt: m.Now.Monotonic}
 	m.RequestUnlogged(signer.UnloggedRequest{Anchor: anchor})
-}
-
-// sendChainedAnchor sends message while the parent of its batch is not the tip.
-func (v *Voter) sendChainedAnchor(message *wire.Anchor) {
-	if current := v.attempt; message.Round == v.member.Round {
-		v.sender.SendUntil(func() bool { return v.attempt != current }, message, v.chained.coordinator)
-		return
-	}
-	// Nothing acknowledges this anchor for a whole phase, so it gets two copies. The anchor of the round itself repairs a further loss.
-	v.sender.SendOnce(message, v.chained.coordinator)
-	v.sender.SendAgain(message, v.chained.coordinator)
 }
 
 // canReuseChainedAnchor reports whether the chained anchor is signed, and still valid in the current attempt.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/payload"
 	"laketon.example/laketon/internal/consensus/safety"
@@ -56,7 +55,7 @@ func (v *Voter) HandleProposal(sender *local.Peer, proposal *wire.Proposal) bool
 func (v *Voter) HandleForwarded(sender *local.Peer, message *wire.ForwardedProposal) {
 	round := message.Proposal.Statement.Round
 	isCoordinator := sender.ID == v.member.GetCoordinator(round) || sender == v.chained.coordinator && round == v.chained.round
-	if round >= v.member.Round && (v.topology.IsCollector(sender) || isCoordinator) {
+	if round >= v.member.Round && (v.router.IsCollector(sender) || isCoordinator) {
 		v.forwarded = append(slices.DeleteFunc(v.forwarded, func(held forwardedCopy) bool { return held.collector == sender }), forwardedCopy{sender, message})
 	}
 }
@@ -124,32 +123,16 @@ func (v *Voter) readCopy(coordinator, sender *local.Peer, message *wire.Proposal
 	if needsSeal && !current.HasValidSeal {
 		current.HasValidSeal = v.payload.Seals.VerifyProofs(sender, header, message) == payload.VerdictValid
 	}
-	if v.forwarding.attempt != m.GetAttemptID() && (!needsSeal || current.HasValidSeal) && header.Batch-m.Tip.Header.Batch <= 1 && coordinator != m.Self && v.topology.IsCollector(m.Self) {
-		v.forwarding = forwarding{m.GetAttemptID(), m.Now.Monotonic, &wire.ForwardedProposal{
+	if (!needsSeal || current.HasValidSeal) && header.Batch-m.Tip.Header.Batch <= 1 && v.router.ShouldForwardProposal() {
+		forwarded := &wire.ForwardedProposal{
 			Coordinator: coordinator.ID, Proposal: wire.Proposal{Statement: signed.Statement, Signature: signed.Signature, Header: *header},
-		}}
-		if needsSeal {
-			v.payload.Seals.CopyProofs(header, &v.forwarding.message.Proposal, message)
 		}
-		v.sender.SendOnce(v.forwarding.message, v.topology.ListServed()...)
+		if needsSeal {
+			v.payload.Seals.CopyProofs(header, &forwarded.Proposal, message)
+		}
+		v.router.ForwardProposal(forwarded)
 	}
 	return true
-}
-
-// forwarding is a proposal that this member forwarded as a collector.
-type forwarding struct {
-	attempt wire.Progress
-	sentAt  time.Duration
-	message *wire.ForwardedProposal
-}
-
-// AnswerRequest sends the forwarded proposal again, and reports whether this member has one for the request.
-func (v *Voter) AnswerRequest(sender *local.Peer, request *wire.ProposalRequest) bool {
-	isHeld := v.forwarding.attempt == v.member.GetAttemptID() && request.Round == v.member.Round
-	if isHeld && v.topology.AdmitAnswer(sender, delivery.AnswerProposal, v.forwarding.sentAt) {
-		v.topology.SendAnswer(sender, delivery.AnswerProposal, v.forwarding.sentAt, v.forwarding.message)
-	}
-	return isHeld
 }
 
 // PrepareProposal votes for the proposal once every condition holds. It reports whether this member lacks certificates to justify it.
@@ -199,7 +182,7 @@ func (v *Voter) checkNewHeader(current *attempt) bool {
 	if verdict == payload.VerdictPending && current.OwnCopy == nil && !current.isOwnCopyRequested {
 		current.isOwnCopyRequested = true
 		isSuperseded := func() bool { return v.attempt != current || current.OwnCopy != nil || v.votes.hasVoted() }
-		v.sender.RetransmitUntil(0, isSuperseded, &wire.ProposalRequest{Round: m.Round}, m.GetCoordinatorPeer())
+		v.router.RequestOwnCopy(isSuperseded)
 	}
 	return verdict == payload.VerdictValid && current.isReached
 }

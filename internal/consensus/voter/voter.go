@@ -3,7 +3,6 @@ package voter
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/consensus/delivery"
@@ -50,8 +49,7 @@ func (votes *roundVotes) hasVoted() bool {
 // Voter holds one member's progress in its current round.
 type Voter struct {
 	member    *local.Member
-	sender    *delivery.Sender
-	topology  *delivery.Topology
+	router    *delivery.Router
 	pacemaker *pacemaker.Pacemaker
 	payload   *payload.Payload
 	recovery  *recovery.Recovery
@@ -78,9 +76,8 @@ type Voter struct {
 	votes   roundVotes
 	chained chainedAnchor
 	// ownCopies holds each peer's first proposal for its latest round, and forwarded the unread copies from collectors.
-	ownCopies  local.PeerMap[*wire.Proposal]
-	forwarded  []forwardedCopy
-	forwarding forwarding
+	ownCopies local.PeerMap[*wire.Proposal]
+	forwarded []forwardedCopy
 	// earlyAnchorRound is the latest round that this member anchored with a skip vote.
 	earlyAnchorRound uint64
 	// heldCommits holds the logged commit votes whose headers are unknown or ahead of the wall clock.
@@ -88,9 +85,11 @@ type Voter struct {
 }
 
 // New returns the voter of member.
-func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, horizon *recovery.Recovery) *Voter {
+func New(
+	member *local.Member, router *delivery.Router, timers *pacemaker.Pacemaker, content *payload.Payload, horizon *recovery.Recovery,
+) *Voter {
 	return &Voter{
-		member: member, sender: sender, topology: topology, pacemaker: timers, payload: content, recovery: horizon,
+		member: member, router: router, pacemaker: timers, payload: content, recovery: horizon,
 		Clock: NewClockGuard(member.Now), attempt: new(attempt), MaxPreparedBatch: math.MaxUint64,
 	}
 }
@@ -159,24 +158,21 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 	switch {
 	case message.Batch == m.Child.Batch+1 && message.Round >= m.Round && v.chained.isFor(message.Batch, message.Round):
 		v.chained.result = &result
-		v.sendChainedAnchor(message)
+		v.router.SendChainedAnchor(func() bool { return v.attempt != current }, message, v.chained.coordinator)
 	case message.Ticket != nil && m.IsConvicted(message.Ticket.Member):
 		// The tip has changed while the signer held the request.
 	case message.Batch != m.Child.Batch:
-	case message.Round == m.Round+1 && delivery.IsLargeSet(m):
-		// The anchor of the round itself repairs a loss.
-		v.sender.SendOnce(message, coordinator)
 	case message.Round == m.Round+1:
 		expiresAt := m.Now.Monotonic + m.GetEarlyAnchorLifetime()
-		v.sender.SendUntil(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt }, message, coordinator)
+		v.router.SendRetryAnchor(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt }, message)
 	case message.Round == m.Round && current.Anchor == nil && v.mayAnchor():
 		current.Anchor = &message.Anchor
 		// Only the coordinator's own copy has this member's stamp path, which is of use until shortly after the round.
-		v.topology.SendAnchor(func() bool {
+		v.router.SendAnchor(func() bool {
 			isDecided := v.attempt != current || v.votes.preparedIn != nil || current.refusal != ""
 			return v.hasOwnCopy(coordinator, message.Round) || v.votes.logged[protocol.TypeSkip] != nil || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
 		}, func() bool { return current.Proposal.GetHeader() != nil }, message)
-		v.requestProposal()
+		v.router.RequestProposal(v.buildProposalStopCondition())
 	}
 }
 
@@ -185,23 +181,16 @@ func (v *Voter) RequestRepeat() {
 	m := v.member
 	if allowed := m.FindJustification(); !v.attempt.isRepeatRequested && !allowed.CanExtend && len(allowed.Repeatable) > 0 && v.pacemaker.IsCommitWaitOver() {
 		v.attempt.isRepeatRequested = true
-		v.requestProposal(m.GetCoordinatorPeer())
+		v.router.RequestRepeatedProposal(v.buildProposalStopCondition())
 	}
 }
 
-// requestProposal asks recipients and the nearest collectors for the current round's proposal, from when it is due until it arrives.
-func (v *Voter) requestProposal(recipients ...*local.Peer) {
-	m, current, coordinator := v.member, v.attempt, v.member.GetCoordinatorPeer()
-	isSuperseded := func() bool {
+// buildProposalStopCondition returns the end of the requests for the current attempt's proposal.
+func (v *Voter) buildProposalStopCondition() delivery.StopCondition {
+	current := v.attempt
+	return func() bool {
 		return v.attempt != current || v.votes.logged[protocol.TypeSkip] != nil || current.Proposal.GetHeader() != nil
 	}
-	recipients = append(recipients, local.FilterPeers(v.topology.ListNearestCollectors(), func(peer *local.Peer) bool { return peer != coordinator })...)
-	delay := min(coordinator.RoundTrip, m.GetBaseDelayBound()/2)
-	if v.topology.HasGroups() && m.GetAttempt() == 1 {
-		// A collector that misses this member's vote prompts an earlier request.
-		delay = m.GetPhaseTimeout(1) + delay/2
-	}
-	v.sender.RetransmitUntil(delay, isSuperseded, &wire.ProposalRequest{Round: m.Round}, recipients...)
 }
 
 // RequestCommit asks for the commit vote as the member leaves a round on its prepare certificate.
@@ -222,20 +211,16 @@ func (v *Voter) sendVote(vote *wire.Vote) {
 	case isSuperseded():
 	case !vote.Statement.Type.SkipsRound():
 		// The commit votes of a run of repeats all stay useful. Retransmitting more than the latest would exceed the recipients' datagram budgets.
-		v.topology.SendVote(func() bool { return isSuperseded() || m.Round > round+1 }, vote)
+		v.router.SendVote(func() bool { return isSuperseded() || m.Round > round+1 }, vote)
 	case round == m.Round && v.votes.logged[vote.Statement.Type] == nil:
 		v.votes.logged[vote.Statement.Type] = vote
-		v.sender.SendUntil(isSuperseded, vote, v.topology.ListFirstSkipRecipients(vote)...)
 		awaited := wire.AwaitsSkipVotes
 		if vote.Statement.Type == protocol.TypeAbstain {
 			awaited = wire.AwaitsAbstentions
 		}
-		v.sender.SendOnce(vote, v.recovery.ListIncompletePeers(awaited)...)
+		v.router.SendSkipVote(isSuperseded, vote, v.recovery.ListIncompletePeers(awaited))
 	}
 }
-
-// maxRetransmittedSkipNumber is the last retry of a skip vote that assumes the same links as its first copy.
-const maxRetransmittedSkipNumber = 4
 
 // SkipRound requests or repeats the skip vote. An early anchor goes with it, so that the next
 // coordinator can propose as soon as it has the skip certificate, which saves the retry a round trip.
@@ -259,7 +244,6 @@ func (v *Voter) SkipRound(skipNumber int) {
 func (v *Voter) AbstainFromRound(abstentionNumber int) {
 	if v.maySkipWith(protocol.TypeAbstain) {
 		v.requestOrRepeatVote(protocol.TypeAbstain, abstentionNumber)
-		v.rotateAbstention(abstentionNumber)
 	}
 }
 
@@ -267,7 +251,7 @@ func (v *Voter) maySkipWith(voteType protocol.StatementType) bool {
 	return v.recovery.MaySign(voteType) && (!v.IsArchiveFailing || v.member.Child.Batch <= v.MaxPreparedBatch)
 }
 
-// requestOrRepeatVote sends the skip vote or the abstention to more recipients as retryNumber grows.
+// requestOrRepeatVote requests the skip vote or the abstention, or repeats it once it is logged.
 func (v *Voter) requestOrRepeatVote(voteType protocol.StatementType, retryNumber int) {
 	vote := v.votes.logged[voteType]
 	if vote == nil {
@@ -275,17 +259,7 @@ func (v *Voter) requestOrRepeatVote(voteType protocol.StatementType, retryNumber
 		v.member.RequestSignature(v.member.BuildSkipRequest(voteType))
 		return
 	}
-	// The first recipients get retransmissions anyway.
-	first := local.FilterPeers(v.topology.ListFirstSkipRecipients(vote), v.sender.UsesDatagrams)
-	isUncovered := func(peer *local.Peer) bool {
-		return !slices.Contains(first, peer) || retryNumber > maxRetransmittedSkipNumber
-	}
-	recipients := v.topology.ListFirstSkipRecipients(vote)
-	if retryNumber > 2 {
-		recipients = v.topology.ListSkipRecipients(retryNumber - 2)
-	}
-	v.sender.SendOnce(vote, local.FilterPeers(recipients, isUncovered)...)
-	v.sender.SendOnce(vote, local.FilterPeers(v.recovery.ListIncompletePeers(wire.AwaitsSkipVotes), func(peer *local.Peer) bool { return !slices.Contains(recipients, peer) })...)
+	v.router.RepeatSkipVote(vote, retryNumber, v.recovery.ListIncompletePeers(wire.AwaitsSkipVotes))
 }
 
 // RequestComplaint complains of the current round.
@@ -295,10 +269,10 @@ func (v *Voter) RequestComplaint() {
 	}
 }
 
-// SendComplaint sends a signed complaint once. Its certificate needs far fewer members than are honest, so loss does not delay it.
+// SendComplaint sends a signed complaint of the current round.
 func (v *Voter) SendComplaint(result signer.UnloggedResult) {
 	if result.Complaint.Round == v.member.Round {
-		v.sender.SendOnce(&wire.Complaint{Complaint: *result.Complaint, Share: result.Share}, v.topology.ListComplaintRecipients()...)
+		v.router.SendComplaint(&wire.Complaint{Complaint: *result.Complaint, Share: result.Share})
 	}
 }
 
