@@ -99,6 +99,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
+- [The pipelined round and lanes on separate machines](measurements/first-runs-on-machines.md)
 - [Round latency with 300 processes on one host](measurements/round-latency.md)
 - [The cost of a pairing check](measurements/pairing-check.md)
 - [Wake-ups, system calls and bytes of a node](measurements/wake-ups.md)

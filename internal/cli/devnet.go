@@ -21,6 +21,7 @@ import (
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -37,6 +38,7 @@ type devnetRun struct {
 	duration, readyTimeout time.Duration
 	parameterValues        *parameterFlags
 	hasGateways, hasLanes  bool
+	entryText              string
 	isPipelined            bool
 	// hasStartedNodes means that directory holds logs.
 	hasStartedNodes bool
@@ -60,6 +62,7 @@ It stops its nodes when it exits. It does not restart a node that dies.`,
 	flags.StringVar(&run.directory, "dir", "", "`directory` to create or reuse (default: a temporary one, removed on exit)")
 	flags.IntVar(&run.basePort, "base-port", 7000, "first `port`; member i has peer port base+2i and API port base+2i+1; 0 chooses a free range")
 	flags.BoolVar(&run.hasGateways, "gateways", false, "also run each member's gateway, on the ports after the nodes'; --max-batch-mib then defaults to 8")
+	flags.StringVar(&run.entryText, "post", "", "like --gateways, and first post this `text` as an entry and verify its proof")
 	flags.BoolVar(&run.hasLanes, "lanes", false, "like --gateways, and set lanes in the configuration of each new gateway")
 	flags.BoolVar(&run.isPipelined, "pipelined-round", false, "set pipelined_round in each member's configuration")
 	flags.DurationVar(&run.duration, "duration", 0, "how long to run once every node is ready (default: until interrupted)")
@@ -105,7 +108,10 @@ func (run *devnetRun) validateFlags() (protocol.Parameters, error) {
 	if run.duration < 0 {
 		return protocol.Parameters{}, fmt.Errorf("--duration=%s, expected a positive duration such as 10s", run.duration)
 	}
-	run.hasGateways = run.hasGateways || run.hasLanes
+	if len(run.entryText) > entry.MaxDataSize {
+		return protocol.Parameters{}, fmt.Errorf("--post has %d bytes, expected at most %d", len(run.entryText), entry.MaxDataSize)
+	}
+	run.hasGateways = run.hasGateways || run.hasLanes || run.entryText != ""
 	if run.hasGateways {
 		run.parameterValues.options.MaxBatchMiB = devnetMaxBatchMiB
 	}
@@ -164,6 +170,11 @@ func (run *devnetRun) executeCluster(ctx context.Context, parameters protocol.Pa
 	run.progress.Printf("ready after %s, with a quorum of %d; %s lists the members, and %s serves %s/v1/batches/latest",
 		time.Since(startedAt).Round(100*time.Millisecond), trust.GetLatestVerifier().QuorumSize,
 		manifestFile, manifest.Members[0].Name, manifest.Members[0].APIURL)
+	if run.entryText != "" {
+		if err := run.settleEntry(readyCtx, trust, manifest.Members[0], manifest.Members[1]); err != nil {
+			return err
+		}
+	}
 	return run.printRounds(ctx, clusters, trust)
 }
 

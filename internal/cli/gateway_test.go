@@ -24,11 +24,7 @@ import (
 func connectGateway(t *testing.T, manifest *devnet.Manifest, index int) *client.Gateway {
 	_, trust, err := config.LoadTrustStore(manifest.GenesisFile)
 	require.NoError(t, err)
-	nodes, err := client.New(trust, manifest.Members[index].APIURL)
-	require.NoError(t, err)
-	token, err := config.LoadToken(manifest.Members[index].TokenFile)
-	require.NoError(t, err)
-	gateway, err := nodes.NewGateway(manifest.Members[index].GatewayURL, token)
+	gateway, err := connectMemberGateway(trust, manifest.Members[index])
 	require.NoError(t, err)
 	return gateway
 }
@@ -123,4 +119,12 @@ func TestStoredEntryProofNeedsMemberSetWithGateway(t *testing.T) {
 		require.Contains(t, output, expected)
 		require.Equal(t, suffix == ".json", status == exitSuccess)
 	}
+}
+
+func TestDevnetSettlesPostedEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	output := runShell(t, t.TempDir(), `laketon devnet --members 4 --base-port 0 --duration 1ms --post 'A pays "B"' 2>&1`)
+	require.Regexp(t, `the entry of member-000 is final in batch \d+`, output)
+	require.Contains(t, output, `member-001 serves a valid proof of "A pays \"B\""`)
 }
