@@ -44,7 +44,8 @@ func (s *AuditServer) HandleNewLink(peer *local.Peer) {
 
 // HandleRequest queues the first request of each member on each link.
 func (s *AuditServer) HandleRequest(sender *local.Peer, request *wire.AuditRequest) {
-	if s.response == nil || s.response.HeaderHash != request.HeaderHash || s.attempt != s.member.GetAttemptID() || s.requesters.Contains(sender.Index) {
+	if s.response == nil || s.response.HeaderHash != request.HeaderHash || s.attempt != s.member.GetAttemptID() ||
+		s.requesters.Contains(sender.Index) {
 		return
 	}
 	s.requesters.Add(sender.Index)
@@ -57,7 +58,8 @@ func (s *AuditServer) HandleRequest(sender *local.Peer, request *wire.AuditReque
 // SendResponses sends the responses that are due as one message, because each message is encoded once.
 func (s *AuditServer) SendResponses() {
 	m, now, count := s.member, s.member.Now.Monotonic, 0
-	for s.attempt == m.GetAttemptID() && count < len(s.pending) && (m.GetAttempt() > 1 || m.HasReached(now+s.pacer.GetBacklog(now)-auditBurst)) {
+	for s.attempt == m.GetAttemptID() && count < len(s.pending) &&
+		(m.GetAttempt() > 1 || m.HasReached(now+s.pacer.GetBacklog(now)-auditBurst)) {
 		count++
 		if m.GetAttempt() == 1 {
 			s.pacer.ChargeCost(now, time.Duration(len(s.response.Anchors))*time.Second/auditAnchorRate)

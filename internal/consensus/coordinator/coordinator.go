@@ -150,7 +150,8 @@ func (c *Coordinator) sendClockNotice(submissions []*submission, rule safety.Tim
 	isAhead := func(held *submission) bool {
 		return !safety.IsAtMostAfter(getClockOffset(held), ownOffset, rule.MaxErrorMillis/2)
 	}
-	if c.clockNoticeAt != m.GetAttemptID() && slices.ContainsFunc(submissions, isAhead) && len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis, m.Verifier.QuorumSize)) < m.Verifier.QuorumSize {
+	if c.clockNoticeAt != m.GetAttemptID() && slices.ContainsFunc(submissions, isAhead) &&
+		len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis, m.Verifier.QuorumSize)) < m.Verifier.QuorumSize {
 		c.clockNoticeAt = m.GetAttemptID()
 		m.SendStream(&wire.ClockNotice{Round: m.Round}, m.Members...)
 	}

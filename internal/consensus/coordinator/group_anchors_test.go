@@ -41,3 +41,28 @@ func TestBundledAnchorReplacesExpiredEarlyAnchor(t *testing.T) {
 		require.EqualValues(t, bundledTime, held.anchor.TimeUnixMillis)
 	}
 }
+
+// The sender of an early anchor may have voted for another header than the one that became the tip.
+func TestEarlyAnchorThatCitesConvictedTicketIsIgnoredWithoutBlame(t *testing.T) {
+	const convictedID = 3
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	m := &local.Member{State: safety.NewState(network.Trust, nil), Peers: local.NewPeers(0, new(admission.Offenders))}
+	m.SetMembers(network.Verifier.MemberSet)
+	m.Child.Convicted.Add(convictedID)
+	pool, verifier := &anchorPool{member: m, payload: payload.New(m, nil, nil)}, network.Verifier
+	addAnchors := func(citedID protocol.MemberID, senderRound uint64) {
+		proof := network.Keys[citedID].ProveTicket(verifier.BuildTicketInput(m.Child.Seed, m.Child.Batch))
+		for _, peer := range m.Others {
+			ticket := &protocol.TicketClaim{Member: citedID, Proof: proof}
+			anchor := protocol.Anchor{Member: peer.ID, Round: m.Round, Batch: m.Child.Batch, Ticket: ticket}
+			anchor.Signature = network.Keys[peer.ID].SignIdentity(anchor.BuildMessage(verifier.NetworkID, verifier.MemberSetHash))
+			pool.addAnchor(peer, &wire.Anchor{Anchor: anchor}, senderRound)
+		}
+	}
+	addAnchors(convictedID, m.Round-1)
+	require.Nil(t, pool.collectAnchors())
+	require.Empty(t, local.FilterPeers(m.Others, m.IsOffender))
+
+	addAnchors(0, m.Round)
+	require.Len(t, pool.collectAnchors(), verifier.QuorumSize)
+}

@@ -100,6 +100,7 @@ type Pacemaker struct {
 	// enteredAt and commitWaitEndsAt are equal unless the member awaits the commit certificate of a header that is not the tip.
 	enteredAt, commitWaitEndsAt time.Duration
 	// commitDueAt is when the commit certificate for the latest prepare certificate is overdue, without the timeout extension.
+	// It is 0 once that wait has ended early.
 	commitDueAt        time.Duration
 	skips, abstentions retrySchedule
 	// extension is the timeout extension that commitWaitEndsAt includes. It follows the member's until hasCommitWaitEnded.
@@ -138,14 +139,27 @@ func (p *Pacemaker) StartRound() {
 	if header := m.FindPreparedHeader(m.Round - 1); header != nil {
 		releasedAt = max(releasedAt, m.ConvertToMonotonic(header.TimeUnixMillis))
 	} else if m.IsPipelined {
-		// A round that extended a header may be skipped before the commit certificate of that header is due.
-		p.commitWaitEndsAt = max(p.enteredAt, p.commitDueAt)
+		// A round that extended a header may be skipped before the commit certificate of that header is due. Only the next one waits.
+		if p.parentSlot.batch != m.Child.Batch {
+			p.commitDueAt = 0
+		}
+		p.extension = m.GetTimeoutExtension()
+		p.commitWaitEndsAt = max(p.enteredAt, p.getCommitDeadline())
+		p.hasCommitWaitEnded = p.commitWaitEndsAt == p.enteredAt
 		return
 	}
 	// A premature repeat would split the next round's votes. After an abrupt slowdown, the batch's own duration is the only sample.
 	timeout := m.GetPhaseTimeout(1)
 	p.commitWaitEndsAt = releasedAt + min(max(p.enteredAt-p.Slot.OpensAt, timeout*7/4), timeout*5/2) + m.GetQueueingDelay()
 	p.commitDueAt = p.commitWaitEndsAt
+}
+
+// getCommitDeadline returns the end of the wait of rule 1 for a header that has been the tip, which may outlast the next round.
+func (p *Pacemaker) getCommitDeadline() time.Duration {
+	if p.commitDueAt == 0 {
+		return 0
+	}
+	return p.commitDueAt + 2*p.member.GetTimeoutExtension()
 }
 
 // ExpectsCommit reports whether the previous round is likely to get a commit certificate, as far as this member knows.
@@ -180,7 +194,8 @@ func (p *Pacemaker) isAwaitingCommit() bool {
 	return missingRound != 0 && (missingRound == m.Round-1 || m.IsPipelined && m.FindPreparedHeader(missingRound) != nil)
 }
 
-// GetActiveRound returns the prepared round during the wait of rule 1, when the next coordinator is only on standby, and otherwise the current one.
+// GetActiveRound returns the prepared round during the wait of rule 1, when the next coordinator is only on standby,
+// and otherwise the current one.
 func (p *Pacemaker) GetActiveRound() uint64 {
 	if m := p.member; !m.IsAwaitingSet && m.Now.Monotonic < p.commitWaitEndsAt && p.isAwaitingCommit() {
 		return m.FindJustification().MissingRound
@@ -229,7 +244,8 @@ func (p *Pacemaker) MeasureHead() (isSlow bool) {
 	measured, opensAt := m.GetMeasuredPhaseTimeout(1)+m.GetTimeoutExtension(), slot.OpensAt
 	deadline := max(opensAt+commitPhaseCount*measured, opensAt+p.GetLead()+measured*3/2,
 		min(opensAt+commitPhaseCount*m.GetPhaseTimeout(1), p.computeSlotEnd(slot)))
-	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()
+	slotStart := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis)
+	isPostdated := slotStart > slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()
 	return slot.IsOpen && (isPostdated || m.Now.Monotonic > deadline) &&
 		head.VoteRound == head.Header.ParentRound+1 && m.Round == head.VoteRound+1 && m.GetCoordinator(m.Round) == head.Header.Coordinator
 }
@@ -242,7 +258,14 @@ func (p *Pacemaker) IsComplaintNew(complaint protocol.Complaint) bool {
 }
 
 // AcceptComplaint records a verified certificate for a new complaint.
-func (p *Pacemaker) AcceptComplaint(complaint protocol.Complaint) { p.complaint = complaint }
+func (p *Pacemaker) AcceptComplaint(complaint protocol.Complaint) {
+	p.complaint = complaint
+	// Unless they have lost the coordinator's link, honest members have waited in vain for the tip's commit certificate. They accept
+	// its repeat at once, and their next round would expire if this member's longer timeouts kept it from doing the same.
+	if m := p.member; m.HasUncommittedTip() && complaint.Round == m.Round && m.GetCoordinatorPeer().IsLinked() {
+		p.commitDueAt = 0
+	}
+}
 
 // ApplyRules returns what the rules require now.
 func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
@@ -258,7 +281,7 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		return decision
 	}
 	isLate := p.isAwaitingCommit() && m.HasReached(p.commitWaitEndsAt-m.GetPhaseTimeout(1)/4)
-	tipDueAt := p.commitDueAt + 2*m.GetTimeoutExtension()
+	tipDueAt := p.getCommitDeadline()
 	isTipOverdue := m.HasUncommittedTip() && m.HasReached(tipDueAt)
 	isLate = isLate || m.HasUncommittedTip() && m.HasReached(tipDueAt-m.GetPhaseTimeout(1)/4)
 	if isWaitOver && (isTipOverdue || !m.IsAwaitingParent() || p.skips.count > 0) {

@@ -127,7 +127,8 @@ func (p *Payload) buildCitation(inputs Inputs) *wire.Citation {
 // HandleCitation takes one citation from each member in a round, if this member coordinates that round or one of the next.
 func (p *Payload) HandleCitation(sender *local.Peer, citation *wire.Citation) {
 	m, citedAt := p.member, p.citedAt.GetState(sender)
-	if m.IsAwaitingSet || citation.Batch != m.Child.Batch || *citedAt == m.GetAttemptID() || !slices.Contains(p.listCoordinators(m.Round), m.Self) {
+	if m.IsAwaitingSet || citation.Batch != m.Child.Batch || *citedAt == m.GetAttemptID() ||
+		!slices.Contains(p.listCoordinators(m.Round), m.Self) {
 		return
 	}
 	*citedAt = m.GetAttemptID()

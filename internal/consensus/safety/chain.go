@@ -125,7 +125,8 @@ func (s *State) deriveChild() {
 	}
 	child.HistoryRoot = history.ComputeRoot()
 	// Two headers for the last batch of an epoch give their children one seed, but may exclude different members.
-	if s.Child == nil || s.Child.Seed != child.Seed || s.Child.MemberSetHash != child.MemberSetHash || !s.Child.Excluded.Equal(child.Excluded) {
+	if s.Child == nil || s.Child.Seed != child.Seed || s.Child.MemberSetHash != child.MemberSetHash ||
+		!s.Child.Excluded.Equal(child.Excluded) {
 		s.Order = s.Verifier.ComputeCoordinatorOrder(child)
 	}
 	s.Child, s.justification, s.changes.HasMoved = child, nil, true

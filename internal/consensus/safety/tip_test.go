@@ -14,7 +14,8 @@ import (
 const pipelinedEpochLength = 6
 
 func newPipelinedFixture(t *testing.T, epochLength, sealLag uint32) *fixture {
-	f := newFixtureWithParameters(t, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: epochLength, SealLag: sealLag})
+	parameters := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: epochLength, SealLag: sealLag}
+	f := newFixtureWithParameters(t, parameters)
 	f.IsPipelined = true
 	return f
 }

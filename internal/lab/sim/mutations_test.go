@@ -36,6 +36,7 @@ const (
 	recordsPath      = "internal/restart/records.go"
 	registrarPath    = "internal/restart/registrar.go"
 	votesPath        = "internal/consensus/safety/votes.go"
+	tipPath          = "internal/consensus/safety/tip.go"
 	proposalsPath    = "internal/consensus/voter/proposals.go"
 	certificatesPath = "internal/verify/certificates.go"
 	logPath          = "internal/signer/log.go"
@@ -78,6 +79,12 @@ var mutations = []mutation{
 
 	newMutation("skip_certificates_justify_header", "sibling_header,hidden_commit", "selective_loss",
 		substitution{"internal/consensus/safety/rounds.go", "result.MissingRound = round\n", "result.MissingRound, result.CanExtend = round, true\n"}),
+	newDirectedMutation("deferral", "TestDeferredCertificateLeavesRoundSkippable",
+		disableCondition(tipPath, "certificate.Header.Batch > s.Head.Header.Batch+1")),
+	newDirectedMutation("deferral_of_later_round", "TestDeferredCertificateMovesNoLateMember",
+		substitution{tipPath, "if !s.IsPipelined ||", "if !s.IsPipelined || certificate.Round > s.Round ||"}),
+	newDirectedMutation("head_in_commit_record", "TestCommitVoteKeepsParentCertificateThroughPowerLoss",
+		disableCondition(votesPath, "s.IsPipelined")),
 	newMutation("repeat_needs_certificate", "unjustified_repeat", "none", substitution{votesPath, "return slices.ContainsFunc(allowed.Repeatable", "return true || slices.ContainsFunc(allowed.Repeatable"}),
 	expectStall(newMutation("commit_needs_prepare_certificate", "", "selective_loss",
 		substitution{proposalsPath, "\t\tv.votes.preparedIn = current\n",
@@ -129,7 +136,8 @@ var mutations = []mutation{
 		substitution{"internal/consensus/payload/tickets.go", "dueAt-t.getAnnouncementLead()", "dueAt-t.getAnnouncementLead()/3"}),
 	newMutation("audit_for_lower_ticket", "dropped_tickets", "none", disableCondition(payloadPath, "inputs.Ticket.IsLower(winner)")),
 	newMutation("audit_for_seal", "voided_seal", "none", disableCondition(payloadPath, "inputs.Seal != nil")),
-	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(payloadPath, "stamps.isCarrying")),
+	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut",
+		disableCondition(payloadPath, "stamps.isCarrying")),
 	newDirectedMutation("audit_stamp_roots", "TestLyingCoordinatorCannotKeepStampsOut", substitution{auditPath, " && p.auditStampRoots(response, review)", ""}),
 	newMutation("audit_anchor_count", "forged_audit", "none", disableCondition(auditPath, "len(anchors) < p.member.Verifier.QuorumSize")),
 	newMutation("audit_distinct_anchors", "forged_audit", "none", disableCondition(auditPath, "!hasAscendingMembers(anchors)")),

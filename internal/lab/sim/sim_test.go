@@ -103,7 +103,7 @@ func runSeeds(t *testing.T, firstSeed, seedCount uint64, selected selection) {
 	isFailFast := flag.Lookup("test.failfast").Value.String() == "true"
 	for seed := firstSeed; seed < firstSeed+seedCount && (!isFailFast || !t.Failed()); seed++ {
 		workers.Go(func() error {
-			scenario := selected.generateScenario(seed)
+			scenario := selected.drawPipelining(selected.generateScenario(seed))
 			simulation := New(scenario)
 			if *isTraced {
 				simulation.Trace = os.Stdout

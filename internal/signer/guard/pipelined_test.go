@@ -28,7 +28,8 @@ func startPipeline(t *testing.T) (f *fixture, parent *protocol.Header, childVote
 }
 
 func (f *fixture) commitParent(parent *protocol.Header) {
-	vote := protocol.Statement{Type: protocol.TypeCommit, MemberSetHash: parent.MemberSetHash, Round: parent.Round, HeaderHash: parent.ComputeHash()}
+	vote := f.state.BuildStatement(protocol.TypeCommit, parent.ComputeHash())
+	vote.Round = parent.Round
 	require.NoError(f.t, f.addCertificate(vote, parent, 1, 2, 3))
 }
 

@@ -160,6 +160,8 @@ func copyDelayed(source, target net.Conn, delay time.Duration, isCut *atomic.Boo
 type peerFilter struct {
 	isCut          atomic.Bool
 	observeMessage func(body wire.Body, isOutbound bool)
+	// isDropped, if set, selects single messages to discard.
+	isDropped func(body wire.Body) bool
 }
 
 type filteredNetwork struct {
@@ -183,6 +185,9 @@ func (filter *peerFilter) admitFrame(lane transport.Lane, payload []byte, isOutb
 	if lane == transport.LaneVoting && filter.observeMessage != nil {
 		if message, err := wire.Decode(payload); err == nil {
 			filter.observeMessage(message.Body, isOutbound)
+			if filter.isDropped != nil && filter.isDropped(message.Body) {
+				return false
+			}
 		}
 	}
 	return !filter.isCut.Load()

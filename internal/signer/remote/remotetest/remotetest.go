@@ -56,7 +56,8 @@ func MoveToSigner(nodeConfigFile, directory, address string) error {
 		os.Rename(node.GetVoteLogPaths()[0], filepath.Join(directory, config.DataDirectoryName, signer.LogFileName)),
 		os.Rename(node.VoteLogFile, filepath.Join(directory, signer.LogFileName)),
 		os.WriteFile(filepath.Join(directory, ConfigFileName), fmt.Appendf(nil,
-			"genesis_file = %q\nlisten_address = %q\ntls_certificate_file = 'signer.pem'\ntls_key_file = 'signer-key.pem'\nnode_certificates_file = %q\n%s",
+			"genesis_file = %q\nlisten_address = %q\ntls_certificate_file = 'signer.pem'\ntls_key_file = 'signer-key.pem'\n"+
+				"node_certificates_file = %q\n%s",
 			node.GenesisFile, address, nodePrefix+".pem", config.FormatPipelinedKey(node.IsPipelined)), 0o644),
 		os.WriteFile(nodeConfigFile, fmt.Appendf(content,
 			"signer_address = %q\nsigner_certificate_file = %q\nsigner_client_certificate_file = 'node.pem'\nsigner_client_key_file = 'node-key.pem'\n",
