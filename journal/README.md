@@ -131,6 +131,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The fault lab](decisions/fault-lab.md)
 - [Real packets in the lab, and checks that need a case](decisions/packet-network.md)
 - [Two sequences of CI steps](decisions/continuous-integration.md)
+- [A short tier of tests, and three groups of CI steps](decisions/test-tiers.md)
 - [What the code assumes of its libraries and of Linux](decisions/library-assumptions.md)
 - [An independent check of the promises](decisions/independent-check.md)
 - [An independent check of version 2 and the gateway](decisions/independent-check-version-2.md)
