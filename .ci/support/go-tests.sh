@@ -4,7 +4,7 @@ install_commands jq:jq
 install_go_tool gotestsum gotest.tools/gotestsum 1.13.0
 
 # One step runs the packages that match, and the other all the rest.
-simulated_package_pattern='/internal/(gateway|(lab/(sim|adversary|check)|consensus|evidence|membership|protocol|restart|gateway/lane)(/.*)?)$'
+simulated_package_pattern='/internal/(gateway|(lab/(sim|lanesim|adversary|check)|consensus|evidence|membership|protocol|restart|gateway/lane)(/.*)?)$'
 
 # run_go_tests PACKAGES [FLAG...] fails if a test fails, or skips itself for lack of a flag and is not listed in opt-in-tests.txt.
 # A test that skips for lack of a kernel feature, a program or root is only reported.

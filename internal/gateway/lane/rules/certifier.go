@@ -9,9 +9,12 @@ import (
 )
 
 const (
-	// A collection times out after timeoutPeriodCount periods, doubled for each of up to maxDoublingCount consecutive timeouts.
-	timeoutPeriodCount = 4
-	maxDoublingCount   = 3
+	// The owner repeats a chunk after minTimeoutPeriodCount periods without a new certificate, and backs off to maxTimeoutPeriodCount.
+	minTimeoutPeriodCount = 4
+	maxTimeoutPeriodCount = 64
+	// Repeating up to smallWeight congests no network, so its timeout stays within smallTimeoutPeriodCount.
+	smallWeight             = 32 << 10
+	smallTimeoutPeriodCount = 8
 	// renewalAge is the age of Tip.Batch at which an undelivered chunk needs a new certificate.
 	renewalAge = lane.ExpiryBatchCount - 8
 	// overdueBatchCount is added to the seal lag for the age at which a chunk has missed the cuts that would normally deliver it.
@@ -20,8 +23,8 @@ const (
 
 // certifier obtains certificates for the owner's chunks, and renews them until those are delivered.
 type certifier struct {
-	// timeoutCount counts the timeouts since the last certificate.
-	timeoutCount int
+	// timeout is 0 unless the newest chunk awaits a certificate, until timeoutTime. Further slots and renewals do not extend that.
+	timeout, timeoutTime time.Duration
 	// renewedBatch is the latest batch in which renewCertificates ran.
 	renewedBatch uint64
 }
@@ -139,7 +142,13 @@ func (m *Machine) publishCertificate(chunk *ownChunk, certified *lane.Certified)
 	if chunk.slotWeight > 0 && chunk.certificate == nil && !chunk.isRepeated {
 		o.recordCertification(m.latest, chunk.slotWeight, m.now-chunk.collection.startTime)
 	}
-	chunk.certificate, chunk.certifiedBatch, chunk.collection, o.timeoutCount = certified, m.latest.number, nil, 0
+	if period := m.latest.parameters.GetPeriod(); chunk.isRepeated && m.now < chunk.collection.startTime+period {
+		// The network is not congested, so later chunks without a certificate were lost too.
+		o.timeout, o.timeoutTime = period, m.now+period
+	} else if !m.hasFreshCertificate(chunk) {
+		o.timeout = 0
+	}
+	chunk.certificate, chunk.certifiedBatch, chunk.collection = certified, m.latest.number, nil
 	m.broadcastMessage(certified)
 }
 
@@ -170,6 +179,7 @@ func (m *Machine) advanceCertifier() {
 	o := m.owner
 	newest := o.findNewestChunk()
 	if newest == nil {
+		o.timeout = 0
 		return
 	}
 	if o.renewedBatch < m.latest.number {
@@ -180,44 +190,62 @@ func (m *Machine) advanceCertifier() {
 			m.renewCertificate(oldest)
 		}
 	}
-	if newest.collection != nil && m.pollDeadline(m.computeTimeout(newest.collection)) {
-		o.timeoutCount++
-		o.recordTimeout()
-		m.repeatChunks()
-		newest.isRepeated = true
-		m.requestAcks(newest)
-		if newest.collection != nil {
-			m.pollDeadline(m.computeTimeout(newest.collection))
-		}
+	if newest.collection == nil {
+		o.timeout = 0
+		return
 	}
+	if o.timeout == 0 {
+		m.startTimeout(2*o.estimateCertificationTime(m.latest.parameters), maxTimeoutPeriodCount)
+	} else if m.now >= o.timeoutTime {
+		maxPeriodCount := maxTimeoutPeriodCount
+		if repeatedWeight := m.repeatChunks(); repeatedWeight <= smallWeight {
+			maxPeriodCount = smallTimeoutPeriodCount
+		}
+		m.startTimeout(2*o.timeout, maxPeriodCount)
+		o.recordTimeout()
+	}
+	m.pollDeadline(o.timeoutTime)
 }
 
-func (m *Machine) computeTimeout(c *collection) time.Duration {
-	o, parameters := m.owner, m.latest.parameters
-	timeout := max(timeoutPeriodCount*parameters.GetPeriod(), 2*o.estimateCertificationTime(parameters))
-	return c.startTime + timeout<<min(o.timeoutCount, maxDoublingCount)
+func (m *Machine) startTimeout(timeout time.Duration, maxPeriodCount int) {
+	period, roundTrip := m.latest.parameters.GetPeriod(), m.latest.parameters.GetMaxRoundTrip()
+	m.owner.timeout = max(min(timeout, time.Duration(maxPeriodCount)*period), minTimeoutPeriodCount*period, 2*roundTrip)
+	m.owner.timeoutTime = m.now + m.owner.timeout
+}
+
+func (m *Machine) repeatRequest(chunk *ownChunk) {
+	chunk.isRepeated = true
+	m.requestAcks(chunk)
 }
 
 // renewCertificate requests a certificate of chunk unless it has or awaits a fresh one.
 func (m *Machine) renewCertificate(chunk *ownChunk) {
-	c := chunk.collection
-	isAwaited := c != nil && m.isFresh(&c.tip) && (chunk == m.owner.findNewestChunk() || m.now < m.computeTimeout(c))
+	isAwaited := chunk.collection != nil && m.isFresh(&chunk.collection.tip)
 	if !isAwaited && !m.hasFreshCertificate(chunk) {
-		chunk.isRepeated = true
-		m.requestAcks(chunk)
+		m.repeatRequest(chunk)
 	}
 }
 
-// repeatChunks broadcasts the chunks above the last fresh certificate again. Signers repair the others once a cut has that.
-func (m *Machine) repeatChunks() {
-	undelivered := m.owner.undelivered
+// repeatChunks broadcasts the first slot above the last fresh certificate again, and requests its acknowledgements and the newest.
+// Signers repair earlier chunks once a cut has that certificate. Later ones may only be queued in a congested network.
+func (m *Machine) repeatChunks() (weight int) {
+	undelivered, newest := m.owner.undelivered, m.owner.findNewestChunk()
 	first := len(undelivered)
 	for first > 0 && !m.hasFreshCertificate(undelivered[first-1]) {
 		first--
 	}
 	for _, chunk := range undelivered[first:] {
-		m.actions.Broadcasts = append(m.actions.Broadcasts, chunk.header)
+		m.actions.Broadcasts, weight = append(m.actions.Broadcasts, chunk.header), weight+int(chunk.header.Weight)
+		if chunk.slotWeight == 0 {
+			continue
+		}
+		if chunk != newest {
+			m.repeatRequest(chunk)
+		}
+		break
 	}
+	m.repeatRequest(newest)
+	return weight
 }
 
 // repeatCertificates sends the leader of batch the lowest and the highest of the certificates that earlier leaders have not cut.

@@ -31,7 +31,8 @@ func (m *Machine) newBatchView(number uint64) *batchView {
 		earlier := m.config.FindVerifier(oldestBatch + uint64(index))
 		return earlier != nil && earlier.MemberSetHash == verifier.MemberSetHash
 	})
-	return &batchView{number: number, verifier: verifier, parameters: verifier.MemberSet.Parameters, minBatch: oldestBatch + uint64(retiredCount)}
+	minBatch := oldestBatch + uint64(retiredCount)
+	return &batchView{number: number, verifier: verifier, parameters: verifier.MemberSet.Parameters, minBatch: minBatch}
 }
 
 func (view *batchView) hasMember(member protocol.MemberID) bool {

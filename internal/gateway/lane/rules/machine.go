@@ -3,7 +3,6 @@ package rules
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/gateway/lane"
@@ -58,10 +57,10 @@ type Machine struct {
 	// ownMessages holds what the member has sent to itself since the last TakeActions.
 	ownMessages []lane.Message
 
-	// latest is nil before the first HandleBatch. openBatches lists the batches that can still be sealed, in order.
-	latest      *batchView
-	openBatches []Batch
-	history     history
+	// latest is nil before the first HandleBatch. cutTimes holds the CutTime of the last sampleCount batches.
+	latest   *batchView
+	cutTimes []time.Duration
+	history  history
 	// peerList has the values of peers in the order of their creation, so that iteration is deterministic.
 	peers    map[protocol.MemberID]*peerState
 	peerList []*peerState
@@ -131,7 +130,7 @@ func (m *Machine) HandleBatch(now time.Duration, batch Batch) {
 		return
 	}
 	m.latest = m.newBatchView(batch.Number)
-	m.openBatches = slices.DeleteFunc(append(m.openBatches, batch), func(open Batch) bool { return !m.isOpen(open.Number) })
+	m.cutTimes = appendSample(m.cutTimes, batch.CutTime)
 	m.history.pruneKeys(batch.Number)
 	for _, peer := range m.peerList {
 		if previous != nil && previous.verifier.MemberSetHash != m.latest.verifier.MemberSetHash {

@@ -32,6 +32,8 @@ type owner struct {
 	// slotStart is when the previous slot ended. isSlotEnding is set while this one waits for its last chunk.
 	slotStart    time.Duration
 	isSlotEnding bool
+	// isSlotFull is set once a chunk has used up this slot's allowance.
+	isSlotFull bool
 	// slotWeight is the weight closed in this slot, plus the previous slot's excess over its allowance.
 	slotWeight, previousSlotWeight int
 	// hasEarlyTip is set once this slot has requested the acknowledgements of an early chunk.
@@ -99,6 +101,10 @@ func (m *Machine) HandleClosedChunk(now time.Duration, header *lane.Header, queu
 	}
 	if o.isSlotEnding {
 		m.endSlot()
+	} else if o.queuedWeight > 0 && m.computeOwnAllowance()-o.slotWeight < entry.MaxSize {
+		// The certificate then measures the transfer of the whole slot.
+		o.isSlotFull = true
+		m.requestSlotAcks()
 	} else if !o.hasEarlyTip && 2*o.slotWeight >= o.previousSlotWeight {
 		// A leader can cut this half of a large slot if the whole is late or exceeds the bound.
 		o.hasEarlyTip = true
@@ -132,8 +138,20 @@ func (m *Machine) computeSlotEnd() time.Duration {
 	o, parameters := m.owner, m.latest.parameters
 	period, earliest := parameters.GetPeriod(), o.slotStart+parameters.GetPeriod()/2
 	lead := o.estimateCertificationTime(parameters) + parameters.GetMaxRoundTrip()/2 + closingMargin
-	phase := (m.openBatches[len(m.openBatches)-1].CutTime - lead - earliest) % period
+	phase := (m.estimateCutTime() - lead - earliest) % period
 	return earliest + (phase+period)%period
+}
+
+// estimateCutTime returns the latest CutTime, moved to the earliest phase of the recent ones within a trip of it.
+// Certificates reach this member and a leader with different delays.
+func (m *Machine) estimateCutTime() time.Duration {
+	latest, advance := m.cutTimes[len(m.cutTimes)-1], time.Duration(0)
+	for _, earlier := range m.cutTimes {
+		if difference := (latest - earlier) % m.latest.parameters.GetPeriod(); difference <= m.latest.parameters.GetMaxRoundTrip()/2 {
+			advance = max(advance, difference)
+		}
+	}
+	return latest - advance
 }
 
 // requestClose asks for a chunk if at least minWeight is queued and the lane has room.
@@ -144,7 +162,7 @@ func (m *Machine) requestClose(minWeight int) (isRequested bool) {
 	}
 	window := int(lane.ComputeCutBound(m.latest.parameters)) - int(o.head.EndOffset-o.deliveredOffset)
 	remaining := m.computeOwnAllowance() - o.slotWeight
-	if _, canCertify := m.selectTipBatch(); !canCertify || remaining <= 0 || window < entry.MaxSize {
+	if _, canCertify := m.selectTipBatch(); !canCertify || o.isSlotFull || remaining <= 0 || window < entry.MaxSize {
 		return false
 	}
 	o.closing = &CloseRequest{
@@ -167,8 +185,8 @@ func (o *owner) countUncertifiedSlots() (count int) {
 	return count
 }
 
-// endSlot requests the acknowledgements of the slot's last chunk, which cover its earlier ones.
-func (m *Machine) endSlot() {
+// requestSlotAcks makes the last chunk that of its slot, and requests its acknowledgements, which cover the earlier ones.
+func (m *Machine) requestSlotAcks() {
 	o := m.owner
 	if count := len(o.undelivered); count > 0 && o.undelivered[count-1].slotWeight == 0 {
 		last := o.undelivered[count-1]
@@ -177,10 +195,16 @@ func (m *Machine) endSlot() {
 			m.requestAcks(last)
 		}
 	}
+}
+
+func (m *Machine) endSlot() {
+	o := m.owner
+	m.requestSlotAcks()
 	if o.slotWeight == 0 && o.queuedWeight == 0 {
 		o.recordIdleSlot()
 	}
 	// The allowance can also fall within a slot, which is no debt.
 	debt := min(entry.MaxSize, max(0, o.slotWeight-m.computeOwnAllowance()))
-	o.slotStart, o.isSlotEnding, o.hasEarlyTip, o.previousSlotWeight, o.slotWeight = m.now, false, false, o.slotWeight, debt
+	o.slotStart, o.previousSlotWeight, o.slotWeight = m.now, o.slotWeight, debt
+	o.isSlotEnding, o.isSlotFull, o.hasEarlyTip = false, false, false
 }

@@ -198,8 +198,8 @@ func (m *Machine) deleteChunk(chunk *pooledChunk) {
 func (m *Machine) listHeaders(request *lane.GetHeaders) lane.Message {
 	var chain []lane.Header
 	header := m.pool.findHeader(request.ID)
-	for ; header != nil && header.Height > request.BaseHeight && len(chain) < lane.MaxHeaderCount; header = m.pool.findHeader(header.Previous) {
-		chain = append(chain, *header)
+	for header != nil && header.Height > request.BaseHeight && len(chain) < lane.MaxHeaderCount {
+		chain, header = append(chain, *header), m.pool.findHeader(header.Previous)
 	}
 	if len(chain) == 0 {
 		return &lane.NotFound{ID: request.ID, Index: lane.HeadersIndex}

@@ -14,6 +14,8 @@ const (
 	repairDelay = 100 * time.Millisecond
 	// fetchPeriodCount is how many periods the next final batch waits for repair before its whole record is fetched too.
 	fetchPeriodCount = retainedBatchCount
+	// maxFetchPeriodCount replaces that while wanted chunks keep arriving, which the record would only repeat on a congested link.
+	maxFetchPeriodCount = 4 * fetchPeriodCount
 )
 
 // reader turns final cuts into outcomes, and decides which headers and chunks to repair.
@@ -25,6 +27,8 @@ type reader struct {
 	cuts []*wantedCut
 	// fetchedBatch is the last Actions.FetchBatch.
 	fetchedBatch uint64
+	// arrivalTime is when a wanted chunk last arrived.
+	arrivalTime time.Duration
 }
 
 // wantedCut is a final batch, or the verified tips of an undecided one.
@@ -69,7 +73,8 @@ func (m *Machine) getWantedCut(batch uint64) *wantedCut {
 // prefetchTip starts to repair a tip with a valid certificate, which is in a cut of batch.
 func (m *Machine) prefetchTip(batch uint64, tip lane.Tip) {
 	wanted := m.getWantedCut(batch)
-	if wanted != nil && !wanted.isFinal && !slices.ContainsFunc(wanted.wants, func(other *want) bool { return other.tip.Member == tip.Member }) {
+	isOfSameLane := func(other *want) bool { return other.tip.Member == tip.Member }
+	if wanted != nil && !wanted.isFinal && !slices.ContainsFunc(wanted.wants, isOfSameLane) {
 		wanted.wants, wanted.hasNews = append(wanted.wants, &want{tip: tip, hasNews: true}), true
 	}
 }
@@ -149,8 +154,12 @@ func (m *Machine) requestBatch(wanted *wantedCut) {
 	if m.latest == nil || m.reader.fetchedBatch == wanted.batch {
 		return
 	}
-	isOld := wanted.batch+uint64(m.latest.parameters.SealLag)+retainedBatchCount <= m.latest.number
-	if isOld || m.pollDeadline(wanted.repairTime+fetchPeriodCount*m.latest.parameters.GetPeriod()) {
+	period := m.latest.parameters.GetPeriod()
+	fetchTime := wanted.repairTime + fetchPeriodCount*period
+	if isOld := wanted.batch+uint64(m.latest.parameters.SealLag)+retainedBatchCount <= m.latest.number; isOld {
+		fetchTime = wanted.repairTime - repairDelay
+	}
+	if m.pollDeadline(max(fetchTime, min(m.reader.arrivalTime+period, wanted.repairTime+maxFetchPeriodCount*period))) {
 		m.reader.fetchedBatch, m.actions.FetchBatch = wanted.batch, wanted.batch
 	}
 }

@@ -34,7 +34,10 @@ type download struct {
 }
 
 func newRepair() repair {
-	return repair{headerFetches: map[protocol.Hash]*download{}, downloads: map[protocol.Hash]*download{}}
+	return repair{
+		headerFetches: map[protocol.Hash]*download{}, downloads: map[protocol.Hash]*download{},
+		scheduler: scheduler{window: maxRequestCount},
+	}
 }
 
 func (d *download) cancelTasks() {
@@ -98,7 +101,13 @@ func (m *Machine) finishDownload(header *lane.Header) {
 			delete(downloads, header.ID)
 		}
 	}
-	m.reader.markWants(func(_ *wantedCut, w *want) bool { return w.tip.Member == header.Member })
+	m.reader.markWants(func(_ *wantedCut, w *want) bool {
+		isWanted := w.tip.Member == header.Member && w.tip.Generation == header.Generation && w.tip.Height >= header.Height
+		if isWanted {
+			m.reader.arrivalTime = m.now
+		}
+		return isWanted
+	})
 }
 
 // pruneRepair cancels what only applied batches needed.
@@ -138,7 +147,10 @@ func (m *Machine) handleHeaders(sender protocol.MemberID, headers *lane.Headers)
 
 func (m *Machine) handlePiece(sender protocol.MemberID, piece *lane.Piece) {
 	index := piece.Path.LeafIndex
-	m.finishRequest(sender, lane.NotFound{ID: piece.Header.ID, Index: uint16(index)})
+	answered := m.finishRequest(sender, lane.NotFound{ID: piece.Header.ID, Index: uint16(index)})
+	if answered != nil {
+		m.repair.growWindow(m.now)
+	}
 	d := m.repair.downloads[piece.Header.ID]
 	if d == nil || d.tasks[index].isDone {
 		return

@@ -11,8 +11,10 @@ import (
 const (
 	// maxPeerRequestCount limits the pending requests to one peer, so that slow peers cannot occupy maxRequestCount.
 	maxPeerRequestCount = 8
-	// maxRequestCount limits the pieces in transit to 16 MiB.
+	// The window of pending requests is between minRequestCount and maxRequestCount, which is 16 MiB of pieces.
+	minRequestCount = 4
 	maxRequestCount = 1024
+	windowDivisor   = 4
 	// answerTime is added to the longest round trip for the timeout of a request.
 	answerTime = 200 * time.Millisecond
 	// exclusionTime is how long a peer gets no request after a timeout, unless it answers sooner.
@@ -36,8 +38,8 @@ type task struct {
 // attempt is a task that waits until deadline: for the answer of source, or, if that is nil, for its retry.
 type attempt struct {
 	*task
-	source   *peerState
-	deadline time.Duration
+	source             *peerState
+	sentTime, deadline time.Duration
 }
 
 // repairSource is the state of repair for one member.
@@ -55,6 +57,23 @@ type scheduler struct {
 	// sent and delayed are in the order of their deadlines. sent includes answered attempts, whose task is nil.
 	sent, delayed []*attempt
 	pendingCount  int
+	// window limits pendingCount. It grows with each timely piece, and shrinks if none arrives during a whole request.
+	// The gateway's own link is then congested, and repair would only repeat the chunks that are queued on it.
+	// Lying peers cannot cause that while honest ones are asked too.
+	window int
+	// adjustedTime is when window last changed.
+	adjustedTime time.Duration
+}
+
+func (s *scheduler) growWindow(now time.Duration) {
+	s.window, s.adjustedTime = min(s.window+1, maxRequestCount), now
+}
+
+// shrinkWindow follows the timeout of a request that was sent at sentTime.
+func (s *scheduler) shrinkWindow(now, sentTime time.Duration) {
+	if s.adjustedTime <= sentTime {
+		s.window, s.adjustedTime = max(s.window/windowDivisor, minRequestCount), now
+	}
 }
 
 func (s *scheduler) enqueueTask(t *task) {
@@ -100,6 +119,9 @@ func (m *Machine) advanceRepair() {
 	s := &m.repair.scheduler
 	for ; len(s.sent) > 0 && (s.sent[0].task == nil || m.now >= s.sent[0].deadline); s.sent = s.sent[1:] {
 		if sent := s.sent[0]; sent.task != nil {
+			if sent.key.Index != lane.HeadersIndex {
+				s.shrinkWindow(m.now, sent.sentTime)
+			}
 			m.retryTask(m.finishRequest(sent.source.member, sent.key), sent.source.member)
 			sent.source.excludedUntil = m.now + exclusionTime
 		}
@@ -116,7 +138,7 @@ func (m *Machine) advanceRepair() {
 func (m *Machine) sendRequests() {
 	s := &m.repair.scheduler
 	for index := range s.queues {
-		for queue := &s.queues[index]; len(*queue) > 0 && s.pendingCount < maxRequestCount; *queue = (*queue)[1:] {
+		for queue := &s.queues[index]; len(*queue) > 0 && s.pendingCount < s.window; *queue = (*queue)[1:] {
 			t := (*queue)[0]
 			if t.isDone || t.pendingCount >= t.fanout {
 				continue
@@ -129,7 +151,7 @@ func (m *Machine) sendRequests() {
 				m.pollDeadline(m.now + retryDelay)
 				return
 			}
-			sent := &attempt{task: t, source: source, deadline: m.now + m.latest.parameters.GetMaxRoundTrip() + answerTime}
+			sent := &attempt{task: t, source: source, sentTime: m.now, deadline: m.now + m.latest.parameters.GetMaxRoundTrip() + answerTime}
 			s.sent, source.attempts = append(s.sent, sent), append(source.attempts, sent)
 			t.pendingCount++
 			s.pendingCount++

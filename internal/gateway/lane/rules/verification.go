@@ -33,7 +33,7 @@ type certificateCheck struct {
 func (m *Machine) prepareCertificate(view *batchView, certified *lane.Certified) (certificateCheck, error) {
 	keys, signers := m.findKeys(view, certified.Batch), certified.Signers
 	if keys == nil {
-		return certificateCheck{}, fmt.Errorf("the storage keys of batch=%d are unknown at appliedBatch=%d", certified.Batch, m.history.appliedBatch)
+		return certificateCheck{}, fmt.Errorf("storage keys of batch=%d are unknown at appliedBatch=%d", certified.Batch, m.history.appliedBatch)
 	}
 	if signers.GetSize() != len(keys.list) || signers.CountMembers() < view.getThreshold() {
 		return certificateCheck{}, fmt.Errorf("certificate has %d of %d signers, expected at least %d of %d",
