@@ -28,6 +28,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Overload that costs only its share](decisions/overload.md)
 - [Silent collectors and coordinators](decisions/silent-collectors.md)
 - [Timeouts that cover the tail](decisions/steady-timeouts.md)
+- [One common, adaptive lead](decisions/common-lead.md)
 
 ## Restarts and signers
 

@@ -194,6 +194,7 @@ func (e *Engine) advanceRound() {
 	}
 	if m.HasKeys && m.HaltReason == "" {
 		e.payload.Stamps.SendRoot(slot, e.pacemaker.GetSkipCount() > 0)
+		e.payload.Stamps.SendLateRoot()
 	}
 	e.voter.TakeAnchor()
 	e.coordinator.SendBundle()

@@ -53,7 +53,7 @@ func (e *Engine) followChanges(source *local.Peer) {
 	// A child of a header that needs a repeat would waste its round. A member that has begun one finishes it.
 	m.SelectTip(m.HasUncommittedTip() || e.pacemaker.ExpectsCommit())
 	changes := m.TakeChanges()
-	isLate := m.Now.Monotonic > e.pacemaker.GetUncommittedSlot().OpensAt+m.GetBaseDelayBound()
+	isLate := m.Now.Monotonic > e.pacemaker.GetUncommittedSlot().GetTimeoutStart()+m.GetBaseDelayBound()
 	for index, certificate := range changes.Certificates {
 		m.Actions.Certificates = append(m.Actions.Certificates, RoundCertificate{SetNumber: certificate.Verifier.MemberSet.Number, SignedStatement: &certificate.SignedStatement})
 		e.recovery.CheckStatement(certificate.Verifier, &certificate.SignedStatement)
@@ -79,6 +79,7 @@ func (e *Engine) followChanges(source *local.Peer) {
 	}
 	if changes.Prepared != nil {
 		e.voter.RequestCommit(changes.Prepared)
+		e.coordinator.Lead.RecordPrepareCertificate(changes.Prepared.Round)
 	}
 	for _, batch := range changes.Batches {
 		m.Actions.Commits = append(m.Actions.Commits, Commit{Certificate: batch.Certificate})

@@ -151,6 +151,8 @@ type Pool struct {
 
 	config     Config
 	hasPending atomic.Bool
+	// hasUncutRequests is set by each request, and cleared by each cut.
+	hasUncutRequests atomic.Bool
 
 	mutex sync.Mutex
 	// pending is in order of arrival. Only its last group can be open.
@@ -198,6 +200,7 @@ func (pool *Pool) addLeaves(leaves []protocol.StampLeaf, isDirect bool) (Request
 	group.requests, group.waitingLeafCount = append(group.requests, request), group.waitingLeafCount+len(leaves)
 	group.hasRoot, group.hasDirectLeaf = group.hasRoot || leaves[0].Kind == protocol.LeafRoot, group.hasDirectLeaf || isDirect
 	pool.leafCount += len(leaves)
+	pool.hasUncutRequests.Store(true)
 	if len(group.leafHashes) >= groupLeafCount {
 		group.closeGroup()
 	}
@@ -236,11 +239,15 @@ func (pool *Pool) releaseMutex() {
 // HasPending reports whether a tree cut now would have leaves.
 func (pool *Pool) HasPending() bool { return pool.hasPending.Load() }
 
+// HasUncutRequests reports whether a request has arrived since the latest call of CutTree.
+func (pool *Pool) HasUncutRequests() bool { return pool.hasUncutRequests.Load() }
+
 // CutTree fixes a tree for batch and returns its root, or nil if it is empty. If requiresAudit is set, the
 // member must not prepare a header without a path from root, unless an audit shows that its anchor was not selected.
 func (pool *Pool) CutTree(batch uint64) (root *protocol.Hash, requiresAudit bool) {
 	pool.mutex.Lock()
 	defer pool.releaseMutex()
+	pool.hasUncutRequests.Store(false)
 	if batch != pool.cutBatch {
 		pool.cutBatch = batch
 		pool.carrying.ageRoots()

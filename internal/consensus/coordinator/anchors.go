@@ -24,6 +24,8 @@ type submission struct {
 	// isEarly marks an anchor that was sent from the previous round.
 	isEarly, isVerified bool
 	stampRoot           *wire.StampRoot
+	// isRootLater is set if stampRoot arrived after anchor.
+	isRootLater bool
 }
 
 // anchorPool holds what members have sent to this one as their coordinator.
@@ -90,7 +92,8 @@ func (pool *anchorPool) addCurrent(held *submission) {
 
 // HandleStampRoot keeps a member's latest stamp root.
 func (pool *anchorPool) HandleStampRoot(sender *local.Peer, root *wire.StampRoot) {
-	pool.submissions.GetState(sender).stampRoot = root
+	held := pool.submissions.GetState(sender)
+	held.stampRoot, held.isRootLater = root, true
 }
 
 func (pool *anchorPool) isCurrent(held *submission) bool {
@@ -195,14 +198,19 @@ func selectWindow(submissions []*submission, getMillis func(*submission) int64, 
 	return listAnchors(slices.SortedFunc(slices.Values(largest), func(a, b *submission) int { return cmp.Compare(a.peer.ID, b.peer.ID) }))
 }
 
-// listStampRoots returns every root that has arrived for this batch, and the index of each sender's root.
+// listStampRoots returns the roots that have arrived for this batch, and the index of each sender's latest.
+// An audit needs the root of each selected anchor, so a later root does not replace that.
 func (pool *anchorPool) listStampRoots() (roots []protocol.Hash, leafIndexes map[*local.Peer]int) {
 	leafIndexes = make(map[*local.Peer]int)
 	for _, peer := range pool.member.Members {
-		if held := pool.submissions.GetState(peer); pool.isCurrent(held) && held.anchor.StampRoot != nil {
+		held := pool.submissions.GetState(peer)
+		hasAnchorRoot := pool.isCurrent(held) && held.anchor.StampRoot != nil
+		if hasAnchorRoot {
 			leafIndexes[peer], roots = len(roots), append(roots, *held.anchor.StampRoot)
-		} else if held.stampRoot != nil && held.stampRoot.Batch == pool.member.Child.Batch {
-			leafIndexes[peer], roots = len(roots), append(roots, held.stampRoot.Root)
+		}
+		sent := held.stampRoot
+		if sent != nil && sent.Batch == pool.member.Child.Batch && (!hasAnchorRoot || held.isRootLater && sent.Root != *held.anchor.StampRoot) {
+			leafIndexes[peer], roots = len(roots), append(roots, sent.Root)
 		}
 	}
 	return roots, leafIndexes

@@ -20,6 +20,7 @@ import (
 type Coordinator struct {
 	anchorPool
 	Audits    AuditServer
+	Lead      LeadEstimator
 	bundler   anchorBundler
 	router    *delivery.Router
 	pacemaker *pacemaker.Pacemaker
@@ -33,7 +34,7 @@ func New(
 	member *local.Member, router *delivery.Router, timers *pacemaker.Pacemaker, content *payload.Payload, ownVoter *voter.Voter,
 ) *Coordinator {
 	return &Coordinator{
-		anchorPool: anchorPool{member: member, payload: content}, Audits: AuditServer{member: member},
+		anchorPool: anchorPool{member: member, payload: content}, Audits: AuditServer{member: member}, Lead: LeadEstimator{member: member},
 		router: router, pacemaker: timers, voter: ownVoter,
 		bundler: anchorBundler{groupScheduler: groupScheduler{member: member, router: router}},
 	}
@@ -174,6 +175,7 @@ func (c *Coordinator) buildNewProposal() *delivery.Proposal {
 	header := m.DeriveHeader(inputs.Ticket)
 	header.TimeUnixMillis, header.AnchorsRoot = timeUnixMillis, protocol.ComputeAnchorsRoot(anchors)
 	header.StampsRoot = proposal.StampsTree.GetRoot()
+	c.Lead.chooseLead(&header, c.voter.GetAnchor())
 	header.NextMemberSetHash = c.payload.Successors.ChooseNextSet(timeUnixMillis)
 	header.Convicted, proposal.Message.Evidence = c.payload.Convictions.ChooseConvictions()
 	c.payload.Seals.RecordSeals(&header, &proposal.Message, inputs.Seal)

@@ -67,6 +67,9 @@ func (r *Router) SendStampRoot(isSuperseded StopCondition, root *wire.StampRoot,
 	}
 }
 
+// CanAffordLateRoots reports whether a coordinator has the capacity for a second stamp root from each member.
+func (r *Router) CanAffordLateRoots() bool { return !r.isLargeSet() }
+
 // SendSeal repeats this member's seal to the current coordinator by datagram until isSuperseded,
 // because a stream's retransmission of a lost packet would miss the next proposal.
 func (r *Router) SendSeal(isSuperseded StopCondition, seal *wire.Seal) {

@@ -71,7 +71,7 @@ func (m *Member) buildTimeRule(attempt uint64) safety.TimeRule {
 	rule := safety.NewTimeRule(m.GetParameters(), attempt, roundTrip)
 	// Anchors are a round trip old when their header arrives.
 	rule.AllowanceMillis = max(rule.AllowanceMillis, m.quorumRoundTrip.Milliseconds())
-	rule.SlotStartUnixMillis = m.Verifier.ComputeNextSlotStart(m.Tip.Header)
+	rule.SlotStartUnixMillis, rule.LeadMillis = m.Verifier.ComputeNextSlotStart(m.Tip.Header), m.GetLeadLimit().Milliseconds()
 	return rule
 }
 

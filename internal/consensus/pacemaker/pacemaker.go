@@ -1,7 +1,7 @@
 // Package pacemaker decides when a member stops waiting for a coordinator. Safety does not depend on it.
 //
 // U is the phase timeout, [local.Member.GetPhaseTimeout]. A round starts at the latest of
-// its entry, the opening of its batch, and the end of rule 1.
+// its entry, the opening of its batch at a lead of round_lead_ms, and the end of rule 1.
 //
 //  1. After a prepare certificate, wait for the commit certificate for as long as the batch has been open, but for
 //     1.75*U to 2.5*U from the commit vote's release, plus the queueing delay.
@@ -150,7 +150,7 @@ func (p *Pacemaker) StartRound() {
 	}
 	// A premature repeat would split the next round's votes. After an abrupt slowdown, the batch's own duration is the only sample.
 	timeout := m.GetPhaseTimeout(1)
-	p.commitWaitEndsAt = releasedAt + min(max(p.enteredAt-p.Slot.OpensAt, timeout*7/4), timeout*5/2) + m.GetQueueingDelay()
+	p.commitWaitEndsAt = releasedAt + min(max(p.enteredAt-p.Slot.GetTimeoutStart(), timeout*7/4), timeout*5/2) + m.GetQueueingDelay()
 	p.commitDueAt = p.commitWaitEndsAt
 }
 
@@ -209,8 +209,8 @@ func (p *Pacemaker) GetRoundStart() time.Duration {
 	trip := min(p.member.GetCoordinatorPeer().RoundTrip, p.member.GetBaseDelayBound()) / 2
 	// No member prepares a header before its clock is within the time bound of it, however long the lead is.
 	parameters := p.member.GetParameters()
-	preparableAt := p.Slot.DueAt + parameters.GetRoundLead() - time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond
-	return max(p.Slot.OpensAt, p.Slot.TipAt+trip, p.commitWaitEndsAt, preparableAt-local.ComputeDeclaredPhaseTimeout(parameters))
+	preparableAt := p.Slot.StartsAt - time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond
+	return max(p.Slot.GetTimeoutStart(), p.Slot.TipAt+trip, p.commitWaitEndsAt, preparableAt-local.ComputeDeclaredPhaseTimeout(parameters))
 }
 
 // getDeadline returns the end of the first phaseCount phases of the current round.
@@ -218,7 +218,7 @@ func (p *Pacemaker) getDeadline(observed Observation, phaseCount int) time.Durat
 	m, start := p.member, p.GetRoundStart()
 	timeout, extension := p.getDeadlineTimeout(phaseCount)
 	if observed.HasAnchoredEarly && m.FindJustification().CanExtend {
-		start = max(p.Slot.OpensAt, start-min(timeout, m.ScalePeriod(maxRetryCredit)))
+		start = max(p.Slot.GetTimeoutStart(), start-min(timeout, m.ScalePeriod(maxRetryCredit)))
 	}
 	return start + time.Duration(phaseCount)*(timeout+extension)
 }
@@ -238,11 +238,11 @@ func (p *Pacemaker) MeasureHead() (isSlow bool) {
 	m, head := p.member, p.member.Head.Certificate
 	p.noteCertificate(protocol.TypeCommit, head.VoteRound)
 	slot := p.GetUncommittedSlot()
-	if slot.IsOpen && m.Now.Monotonic > slot.DueAt+p.GetLead()+m.ScalePeriod(1) {
+	if slot.IsOpen && m.Now.Monotonic > slot.StartsAt+m.ScalePeriod(1) {
 		m.Latencies.CongestionEndBatch = head.Header.Batch + failureWindowBatchCount
 	}
-	measured, opensAt := m.GetMeasuredPhaseTimeout(1)+m.GetTimeoutExtension(), slot.OpensAt
-	deadline := max(opensAt+commitPhaseCount*measured, opensAt+p.GetLead()+measured*3/2,
+	measured, opensAt := m.GetMeasuredPhaseTimeout(1)+m.GetTimeoutExtension(), slot.GetTimeoutStart()
+	deadline := max(opensAt+commitPhaseCount*measured, opensAt+m.GetParameters().GetRoundLead()+measured*3/2,
 		min(opensAt+commitPhaseCount*m.GetPhaseTimeout(1), p.computeSlotEnd(slot)))
 	slotStart := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis)
 	isPostdated := slotStart > slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()

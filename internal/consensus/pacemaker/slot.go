@@ -14,6 +14,8 @@ type Slot struct {
 	// DueAt is one lead before the wall clock enters the first slot after the tip's time. A commit certificate proves that its
 	// own slot had begun, so that slot counts as beginning at most one period after committedAt, and a slow clock cannot hold a member back.
 	DueAt time.Duration
+	// StartsAt is one lead after DueAt, and extraLead the part of that lead above round_lead_ms.
+	StartsAt, extraLead time.Duration
 	// HoldEndsAt ends the ticket hold and the seal hold.
 	HoldEndsAt time.Duration
 	// OpensAt is the latest of TipAt, DueAt and HoldEndsAt. It follows the wall clock until IsOpen.
@@ -59,8 +61,10 @@ func (p *Pacemaker) SetHoldEnd(holdEndsAt time.Duration) {
 	}
 }
 
-// GetLead returns how long before its slot a batch opens.
-func (p *Pacemaker) GetLead() time.Duration { return p.member.GetParameters().GetRoundLead() }
+// GetTimeoutStart returns when the batch would open with a lead of round_lead_ms. A longer lead adds slack, and shortens no timeout.
+func (slot *Slot) GetTimeoutStart() time.Duration {
+	return max(slot.OpensAt, slot.DueAt+slot.extraLead)
+}
 
 // AdvanceSlot opens the slot when its time has come.
 func (p *Pacemaker) AdvanceSlot() {
@@ -68,11 +72,12 @@ func (p *Pacemaker) AdvanceSlot() {
 	if slot.IsOpen {
 		return
 	}
-	lead, startUnixMillis := p.GetLead(), m.Verifier.ComputeNextSlotStart(m.Tip.Header)
+	lead, startUnixMillis := m.GetLead(m.Child.Batch), m.Verifier.ComputeNextSlotStart(m.Tip.Header)
 	slot.DueAt = max(m.Now.Monotonic-m.ScalePeriod(1), m.ConvertToMonotonic(startUnixMillis-lead.Milliseconds()))
 	if m.Head.Certificate != nil {
 		slot.DueAt = min(slot.DueAt, slot.committedAt+m.ScalePeriod(1)-lead)
 	}
+	slot.StartsAt, slot.extraLead = slot.DueAt+lead, lead-m.GetParameters().GetRoundLead()
 	slot.OpensAt = max(slot.TipAt, slot.DueAt, slot.HoldEndsAt)
 	slot.IsOpen, slot.opensAtUnixMillis = m.HasReached(slot.OpensAt), max(startUnixMillis, m.Now.GetUnixMillis())
 }
@@ -81,5 +86,5 @@ func (p *Pacemaker) AdvanceSlot() {
 func (p *Pacemaker) GetSlotEnd() time.Duration { return p.computeSlotEnd(&p.Slot) }
 
 func (p *Pacemaker) computeSlotEnd(slot *Slot) time.Duration {
-	return slot.OpensAt + p.GetLead() + p.member.ScalePeriod(1)
+	return slot.GetTimeoutStart() + p.member.GetParameters().GetRoundLead() + p.member.ScalePeriod(1)
 }

@@ -18,6 +18,8 @@ type StampSource interface {
 	// HasPending reports whether a tree cut now would have leaves. While it is
 	// false the engine sets no timer for a cut, so the source wakes its caller on a change.
 	HasPending() bool
+	// HasUncutRequests reports whether a request has arrived since the latest call of CutTree.
+	HasUncutRequests() bool
 	// CutTree fixes the member's tree for batch and returns its root, or nil if
 	// it is empty. isCarrying is true if the tree holds a root whose owner
 	// requires an audit; this member then does not prepare a header that
@@ -98,6 +100,7 @@ type Stamps struct {
 	// cuts holds the batches after the head: an uncommitted tip, the next batch, and that of a chained anchor.
 	cuts      map[uint64]*batchStamps
 	certified *certifiedStamps
+	late      lateRoot
 }
 
 func (s *Stamps) getCuts(batch uint64) *batchStamps {
@@ -183,6 +186,7 @@ func (s *Stamps) GetRoot(round uint64) *protocol.Hash {
 // KeepPath takes the path, which may be nil, that the coordinator of a proposal has for this member.
 // A valid one outlasts the round, because a repeat of the header carries no path.
 func (s *Stamps) KeepPath(path *protocol.Path, header *protocol.Header, headerHash protocol.Hash) {
+	s.sampleProposal(header)
 	stamps := s.cuts[header.Batch]
 	if s.certified != nil && s.certified.batch.Hash == headerHash {
 		stamps = &s.certified.batchStamps

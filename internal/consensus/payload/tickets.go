@@ -208,10 +208,12 @@ func (t *Tickets) HandleProof(result signer.UnloggedResult) {
 // AnnounceTickets draws this member's tickets ahead of their slots, and announces one if it is low. It reports whether it has begun a draw.
 func (t *Tickets) AnnounceTickets(slot *pacemaker.Slot) (isDrawing bool) {
 	m, parameters := t.member, t.member.GetParameters()
-	dueUnixMillis := m.Verifier.ComputeNextSlotStart(m.Tip.Header) - int64(parameters.RoundLeadMillis)
+	// A coordinator can raise the lead up to its limit while an election is open.
+	lead := m.GetLeadLimit()
+	dueUnixMillis := m.Verifier.ComputeNextSlotStart(m.Tip.Header) - lead.Milliseconds()
 	for offset := range int64(safety.OpenElectionCount) {
 		// This is the earliest opening, however late the batches before it end.
-		dueAt := min(m.ConvertToMonotonic(dueUnixMillis+offset*int64(parameters.PeriodMillis)), slot.DueAt+m.ScalePeriod(float64(offset)))
+		dueAt := min(m.ConvertToMonotonic(dueUnixMillis+offset*int64(parameters.PeriodMillis)), slot.StartsAt-lead+m.ScalePeriod(float64(offset)))
 		isDrawing = t.announceTicket(m.Child.Batch+uint64(offset), dueAt-t.getAnnouncementLead()) || isDrawing
 	}
 	return isDrawing

@@ -42,7 +42,7 @@ func (v *Voter) findChainedParent() *protocol.Header {
 func (v *Voter) takeChainedAnchor() {
 	m, parent := v.member, v.findChainedParent()
 	if parent == nil || v.chained.isFor(parent.Batch+1, parent.Round+1) || !v.mayAnchor() ||
-		!m.HasReached(m.ConvertToMonotonic(m.Verifier.ComputeNextSlotStart(parent)-v.pacemaker.GetLead().Milliseconds())) {
+		!m.HasReached(m.ConvertToMonotonic(m.Verifier.ComputeNextSlotStart(parent)-m.GetLead(parent.Batch+1).Milliseconds())) {
 		return
 	}
 	anchor := v.payload.BuildChainedAnchor(parent, parent.Round+1)
@@ -56,6 +56,7 @@ func (v *Voter) takeChainedAnchor() {
 	coordinator := m.GetPeer(order.GetCoordinator(anchor.Batch, anchor.Round))
 	v.chained = chainedAnchor{batch: anchor.Batch, round: anchor.Round, coordinator: coordinator, takenAt: m.Now.Monotonic}
 	m.RequestUnlogged(signer.UnloggedRequest{Anchor: anchor})
+	v.payload.Stamps.ScheduleLateRoot(parent, coordinator)
 }
 
 // canReuseChainedAnchor reports whether the chained anchor is signed, and still valid in the current attempt.

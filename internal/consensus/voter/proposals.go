@@ -207,7 +207,7 @@ func (v *Voter) keepAdvance() {
 	header := m.Tip.Header
 	base := safety.NewTimeRule(m.GetParameters(), 1, 0).AllowanceMillis
 	hasGrown := safety.NewTimeRule(m.GetParameters(), header.Round-header.ParentRound, 0).AllowanceMillis > base
-	if (wasKept || hasGrown) && prepared.advanceMillis > base+int64(m.GetParameters().RoundLeadMillis) {
+	if (wasKept || hasGrown) && prepared.advanceMillis > base+m.GetLeadLimit().Milliseconds() {
 		v.keptAdvanceMillis = prepared.advanceMillis + base
 	}
 }

@@ -143,6 +143,9 @@ func (v *Voter) TakeAnchor() {
 		v.attempt.isAnchorRequested = true
 		v.member.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(v.member.Round)})
 		v.payload.Stamps.NoteAnchor(&v.pacemaker.Slot)
+		if m := v.member; m.GetAttempt() == 1 {
+			v.payload.Stamps.ScheduleLateRoot(m.Tip.Header, m.GetCoordinatorPeer())
+		}
 	}
 }
 

@@ -123,7 +123,8 @@ func listNames(entries []entry) []string {
 
 // ValidateBehaviours returns an error unless each of names is [All] or the name of a behaviour.
 func ValidateBehaviours(names []string) error {
-	known := slices.Concat(ListBehaviours(), ListAvailabilityBehaviours(), ListParentSealBehaviours(), ListPipelineBehaviours())
+	known := slices.Concat(ListBehaviours(), ListAvailabilityBehaviours(), ListParentSealBehaviours(), ListPipelineBehaviours(),
+		ListLeadBehaviours())
 	for _, name := range names {
 		if name != All && !slices.Contains(known, name) {
 			return fmt.Errorf("behaviour=%q, expected %s or one of %s", name, All, strings.Join(known, ", "))
@@ -139,7 +140,7 @@ func (l *Liar) SetBehaviours(names []string) error {
 		return err
 	}
 	l.schedule = schedule{minExposure: forging, isComplete: slices.Contains(names, All)}
-	named := slices.Concat(listAvailabilityBehaviours(), listParentSealBehaviours(), listPipelineBehaviours())
+	named := slices.Concat(listAvailabilityBehaviours(), listParentSealBehaviours(), listPipelineBehaviours(), listLeadBehaviours())
 	named = slices.DeleteFunc(named, func(listed entry) bool { return !slices.Contains(names, listed.name) })
 	for _, listed := range append(buildCatalog(), named...) {
 		if slices.Contains(names, All) || slices.Contains(names, listed.name) {

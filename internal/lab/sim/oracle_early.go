@@ -17,6 +17,9 @@ func (o *oracle) getLead(header *protocol.Header) time.Duration {
 	if parent == nil || header.TimeUnixMillis != o.verifiers[header.MemberSetHash].ComputeNextSlotStart(parent.header) {
 		return 0
 	}
+	if o.simulation.scenario.IsPipelined {
+		return o.getParameters(header).GetMaxRoundLead()
+	}
 	return o.getParameters(header).GetRoundLead()
 }
 

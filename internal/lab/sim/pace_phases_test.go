@@ -81,6 +81,7 @@ func (meter *paceMeter) listInstants(round uint64) []namedInstant {
 func (meter *paceMeter) recordPhases(committed committedHeader) {
 	s, report, header := meter.simulation, meter.report, committed.header
 	start := meter.getSlotStart(meter.getSlot(s.oracle.chain[header.Batch-1].header) + 1)
+	report.addLatency("lead", time.Duration(header.LeadMillis)*time.Millisecond)
 	// The oracle numbers the rounds of all member sets together.
 	voteRound := committed.voteRound - s.oracle.getRound(protocol.Statement{MemberSetHash: header.MemberSetHash})
 	if voteRound == header.ParentRound+1 {
@@ -101,7 +102,9 @@ func (meter *paceMeter) recordPhases(committed committedHeader) {
 
 func (report *paceReport) describePhases() string {
 	const maxListedRetryCount = 12
-	summary := fmt.Sprintf("sent after the slot's start, p50/p99: proposal=%s prepareQuorum=%s commitQuorum=%s\nretriedBatches=%d, in ms:",
-		report.latencies["proposal"], report.latencies["prepareQuorum"], report.latencies["commitQuorum"], len(report.retries))
+	latencies := report.latencies
+	summary := fmt.Sprintf("sent after the slot's start, p50/p99: proposal=%s prepareQuorum=%s commitQuorum=%s; lead=%s\n"+
+		"retriedBatches=%d, in ms:",
+		latencies["proposal"], latencies["prepareQuorum"], latencies["commitQuorum"], latencies["lead"], len(report.retries))
 	return strings.Join(append([]string{summary}, report.retries[:min(len(report.retries), maxListedRetryCount)]...), "\n")
 }

@@ -26,6 +26,8 @@ var (
 	paceVersion       = flag.Int("format-version", 2, "version of the member set; 1 has no lead, declared round trip or sites")
 	paceLead          = flag.Duration("lead", -1, "round lead; a negative value selects the default for the declared round trip")
 	paceSealLag       = flag.Uint("seal-lag", 0, "TestPace: seal lag")
+	paceMaxLead       = flag.Duration("max-lead", 0, "TestPace: limit of the lead in version 3")
+	paceStampInterval = flag.Duration("stamp-interval", 0, "TestPace: longest time between two time requests to one member")
 	paceRoundTrip     = flag.Duration("max-round-trip", 0, "TestPace: declared round trip; 0 selects the longest one before any slowdown")
 	hasSixSites       = flag.Bool("six-sites", false, "TestPace: run the case at six sites")
 	hasImpairments    = flag.Bool("impairments", true, "TestPace: give a fifth of the members at six sites a slow machine or a wrong clock")
@@ -180,7 +182,7 @@ func (selected *paceCase) buildScenario(seed uint64, memberCount int) Scenario {
 	}
 	scenario.Behaviours = strings.Split(cmp.Or(behaviour, "silence"), ",")
 	scenario.AreProofsShared = selected.behaviour == adversary.All || behaviour == adversary.All
-	scenario.AreLiarSealsWithheld = *paceUnsealed
+	scenario.AreLiarSealsWithheld, scenario.MaxStampInterval = *paceUnsealed, *paceStampInterval
 	if *paceLyingRun >= 0 {
 		scenario.LyingCoordinatorCount = paceLyingRun
 	}
@@ -199,6 +201,7 @@ func (selected *paceCase) buildScenario(seed uint64, memberCount int) Scenario {
 	if *paceVersion == 3 {
 		*parameters = parameters.UpgradeToVersion3(protocol.FormatV3.GetDefaultSealLag())
 	}
+	parameters.MaxRoundLeadMillis = cmp.Or(uint32(paceMaxLead.Milliseconds()), parameters.MaxRoundLeadMillis)
 	parameters.SealLag = cmp.Or(uint32(*paceSealLag), parameters.SealLag)
 	return scenario
 }

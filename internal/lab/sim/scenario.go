@@ -59,6 +59,8 @@ type Scenario struct {
 	HasImpairments bool
 	// SealDelay, if set, is when every leader seals after its certificate. Otherwise leaders seal at random.
 	SealDelay time.Duration
+	// MaxStampInterval, if set, bounds the time between two time requests to one member.
+	MaxStampInterval time.Duration
 	// AreLiarSealsWithheld keeps liars from sealing.
 	AreLiarSealsWithheld bool
 	// MaxJobDelay bounds a further delay of each verification job.

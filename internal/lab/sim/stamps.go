@@ -47,7 +47,7 @@ func (clients *stampClients) CutTree(batch uint64) (root *protocol.Hash, isCarry
 
 func (clients *stampClients) scheduleRequest() {
 	p, s := clients.process, clients.process.simulation
-	p.runAfter(s.drawDuration(maxStampIntervalPeriods*s.getPeriod()), func() {
+	p.runAfter(s.drawDuration(cmp.Or(s.scenario.MaxStampInterval, maxStampIntervalPeriods*s.getPeriod())), func() {
 		clients.scheduleRequest()
 		// Every client uses one nonce, so that only the pool can make an answer fresh.
 		request := &stampRequest{leaf: protocol.NewNonceLeaf([]byte{1}), committedCount: s.oracle.getCommittedCount(), requestedAt: s.now}

@@ -295,7 +295,8 @@ func (tracer *Tracer) completeTrace(waitMillis int64, certificate *protocol.Lead
 	if trace.Missing = nil; trace.IsLate(set.Parameters) {
 		if certificate != nil && certificate.Header.Coordinator == trace.Member {
 			age := time.Duration(now.GetUnixMillis()-trace.DueUnixMillis) * time.Millisecond
-			tracer.presence.checkAnchors(now.Monotonic-age-set.Parameters.GetRoundLead()-set.Parameters.GetPeriod()/2, set)
+			lead := max(set.Parameters.GetRoundLead(), time.Duration(certificate.Header.LeadMillis)*time.Millisecond)
+			tracer.presence.checkAnchors(now.Monotonic-age-lead-set.Parameters.GetPeriod()/2, set)
 		}
 		trace.Missing = tracer.presence.listMissing(set)
 	}

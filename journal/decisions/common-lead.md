@@ -1,0 +1,70 @@
+# One common, adaptive lead
+
+## Problem
+
+With a third absent and stalls, each phase takes about 200 ms at six sites. Anchors, proposal and prepare votes then outlast a lead of 400 ms, and the commit votes leave after the slot's start.
+A constant lead that covers that would delay every time request of a healthy network by as much.
+
+A prototype let each member use three times the median of its own commit phases. On 60 machines half of the members then anchored at -580 ms, but a tenth at -400.
+A bare quorum waits for the last anchor, so the wait did not improve, while time requests became 150 ms slower. **The lead must be common.**
+
+## Options
+
+| Source of the lead | Result |
+| --- | --- |
+| each member's own samples | refuted, as above |
+| a function of recent headers' rounds and times, which version 2 could use | Not built. A timely header carries its slot's start however late its certificate is, so headers show nothing until slots are lost. A restored member also holds only the head. |
+| an unsigned notice of the coordinator, which version 2 could use too | Not built. It needs a message on each change and link, and can differ between members. With the `seal_lag` 2 of those networks, a longer lead would also move the seal deadline. |
+| **a header field, in version 3** | Common by construction, known after a restart, and visible to every client. |
+
+So the lead of version 2 stays constant. A network of that version can raise `round_lead_ms`, or change its version.
+
+## Rules
+
+**Members.** The lead of batch `B` is the `lead_ms` of header `B - 2`, which a member holds even when it anchors `B` before `B - 1` is prepared. It is clamped to `round_lead_ms` from below, and from above to
+
+- `max_round_lead_ms`,
+- the lead at which an anchor would precede the seal deadline, and
+- a period plus the time bound, since no anchor precedes the prepare vote for its parent.
+
+Timeouts count from the opening at `round_lead_ms`. Tickets are announced for the limit, so no rise of the lead lets an anchor precede them. The leader is therefore known up to 500 ms earlier, also in a healthy network.
+
+**The coordinator** samples the time from its own anchor to its prepare certificate, plus one sync. The part after the proposal counts only up to a commit phase plus the time bound, before which nobody prepares.
+Its estimate moves a quarter of the way to a longer sample, by at most 0.075 periods, and a twelfth of the way to a shorter one. It may fall below `round_lead_ms`, and that slack absorbs single stalls.
+A new coordinator starts from its parent's value, and uses no sample of another's rounds. Its own location decides the need: in one simulated network two coordinators needed 308 and 208 ms.
+
+**Second stamp roots.** A member learns how long after an opening the coordinator proposes, from the shortest of 8 samples. If that leaves it a tenth of a period, it cuts its tree again just in time.
+The header covers both roots, because an audit needs that of each selected anchor, so a lost second root costs nothing.
+
+## What a liar can do
+
+| Behaviour | Effect | Test |
+| --- | --- | --- |
+| `longest_lead` | The lead is at its limit, and time requests take that much longer. The successor returns to `round_lead_ms` within 64 slots. | `sim.LyingCoordinatorStretchesLeadOnlyToLimitAndForItsTerm` |
+| `shortest_lead` | The lead is `round_lead_ms`, as without this rule. The successor restores it within 10 slots. | `sim.SuccessorRestoresLeadThatLiarHasShortened` |
+| `alternating_lead` | No promise is broken. | `sim.LeadSeeds` |
+
+## Simulated results
+
+`TestPace -pipelined -format-version 3 -members 102`, one seed, 30 to 100 slots. Stalls are `-stall-interval 1s`. Times are in ms, as p50 / p99. A constant lead changes the genesis, and so the coordinator.
+
+| Case | Rule | Lead | Served, % | Wait | Time request |
+| --- | --- | --- | --- | --- | --- |
+| three regions, healthy | adaptive | 200 / 200 | 100 | 29 / 40 | 479 / 726 |
+| six sites, healthy | adaptive | 400 / 400 | 100 | 57 / 138 | 718 / 992 |
+| | and second roots | 400 / 400 | 100 | 57 / 138 | **680** / 994 |
+| six sites, a third silent | constant | 400 | 100 | 163 / 170 | 805 / 1,057 |
+| | adaptive | 415 / 416 | 100 | 140 / 159 | 795 / 1,047 |
+| the same with stalls | constant | 400 | 98.97 | 323 / 500 | 968 / 1,379 |
+| | adaptive | 518 / 550 | 99.96 | **211 / 387** | 987 / 1,337 |
+| the same with 10 requests a second at each member | adaptive | 502 / 541 | 99.96 | 218 / 389 | 973 / 1,372 |
+| | and second roots | 496 / 532 | 100 | 203 / 399 | **882** / 1,337 |
+
+Second roots lower the median, and hardly the p99, which belongs to the most distant members.
+
+## Open
+
+- A faulty coordinator that holds the lead at its limit keeps its role. Members could complain of a lead far above their own commit phases.
+- A coordinator receives about six copies of each anchor. Withholding the retransmissions of one that was sent a round ahead cut them from 425 to 305 a slot at 102 members,
+  but under both losses the wait's p99 rose from 381 to 447 ms in one simulated run, so that was dropped.
+- Sets above 384 members send no second roots.
