@@ -40,7 +40,8 @@ func checkNoPendingEntries(options queue.Options) error {
 	if err := stored.Close(); err != nil || pendingCount == 0 {
 		return err
 	}
-	return fmt.Errorf("pending/ has %d entries, expected none with lanes = true; run the gateways without lanes until they are final", pendingCount)
+	return fmt.Errorf("pending/ has %d entries, expected none with lanes = true; run the gateways without lanes until they are final",
+		pendingCount)
 }
 
 // loadStorageSeed creates the seed if it is absent or damaged. The gateway then acknowledges no chunk until its Open has the new key.

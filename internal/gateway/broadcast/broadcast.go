@@ -91,7 +91,8 @@ func ComputeMaxFrameSize(maxMessageSize int) int {
 func (broadcaster *Broadcaster) BroadcastMessage(set *protocol.MemberSet, parts [][]byte) {
 	key := messageKey{broadcaster.options.Member, rand.Uint64()}
 	shards, size := newCode(len(set.Members)).encodeParts(parts)
-	prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, key.serial), set.Number), uint32(size))
+	prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, key.serial), set.Number)
+	prefix = binary.BigEndian.AppendUint32(prefix, uint32(size))
 	for _, shard := range shards {
 		hash := hashShard(shard)
 		prefix = append(prefix, hash[:]...)

@@ -15,7 +15,7 @@ const (
 	shardAlignment = 64
 	// shardHashSize resists a relay's second preimage. An owner's collision harms only its own message.
 	shardHashSize = 16
-	// maxMatrixShardCount is the largest code that inverts a matrix for each message, whose cost is cubic. Larger ones use Leopard's transforms.
+	// maxMatrixShardCount is the largest code that inverts a matrix for each message, whose cost is cubic. Larger ones use Leopard.
 	maxMatrixShardCount = 64
 )
 

@@ -142,7 +142,9 @@ func (services *Services) ReadState(batch uint64) (*stream.State, error) {
 }
 
 // SealBatch submits the seal of a batch that Member leads, and repeats a failed request while the batch is open.
-func (services *Services) SealBatch(ctx context.Context, batch *chain.Batch, digest protocol.Hash, availability *protocol.Availability) (err error) {
+func (services *Services) SealBatch(
+	ctx context.Context, batch *chain.Batch, digest protocol.Hash, availability *protocol.Availability,
+) (err error) {
 	services.RetryOperation(ctx, OperationNode, func() error {
 		if err = services.Chain.Node.SubmitSeal(ctx, batch.Number, digest, availability); services.Chain.IsOpen(batch) {
 			return err

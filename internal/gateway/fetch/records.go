@@ -140,7 +140,9 @@ func (fetcher *Fetcher) startTransfer(
 	return started
 }
 
-func verifyRecord(batch *chain.Batch, digest protocol.Hash, encoded []byte, checkContent func(*stream.Content) error) (*stream.Content, error) {
+func verifyRecord(
+	batch *chain.Batch, digest protocol.Hash, encoded []byte, checkContent func(*stream.Content) error,
+) (*stream.Content, error) {
 	decoded, err := stream.DecodeRecord(encoded)
 	if err != nil {
 		return nil, err

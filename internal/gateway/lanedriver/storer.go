@@ -70,7 +70,9 @@ func decodeCutShard(batch *chain.Batch, encoded []byte, storer protocol.MemberID
 }
 
 // addCutShard rebuilds the cut at the shard that completes it, and encodes it again, so that every subset of shards gives the same cut.
-func (driver *Driver) addCutShard(batch *chain.Batch, storer protocol.MemberID, encoded []byte) (*erasure.DescribedShard, *candidate, error) {
+func (driver *Driver) addCutShard(
+	batch *chain.Batch, storer protocol.MemberID, encoded []byte,
+) (*erasure.DescribedShard, *candidate, error) {
 	described, err := decodeCutShard(batch, encoded, storer)
 	if err != nil {
 		return nil, nil, err
@@ -89,7 +91,8 @@ func (driver *Driver) receiveWholeCut(batch *chain.Batch, encoded []byte) error 
 	}
 	index, isMember := batch.Verifier.MemberSet.FindIndex(driver.Member)
 	if !isMember || len(body.Content) != int(body.Descriptor.ContentSize) {
-		return fmt.Errorf("cut has %d bytes, expected contentSize=%d and a member set with this member", len(body.Content), body.Descriptor.ContentSize)
+		return fmt.Errorf("cut has %d bytes, expected contentSize=%d and a member set with this member",
+			len(body.Content), body.Descriptor.ContentSize)
 	}
 	// The shard's path has the descriptor's root only if the content encodes to that.
 	own := &erasure.DescribedShard{Descriptor: body.Descriptor, Shard: batch.Code.EncodeContent(body.Content).GetShard(index)}

@@ -101,7 +101,9 @@ func (network *Network) newTransport(expectedMember *protocol.MemberID, handleCo
 }
 
 // dialAddress connects to an authorized gateway of expectedMember, or of any member if that is nil, with the ALPN protocol name.
-func (network *Network) dialAddress(ctx context.Context, address string, expectedMember *protocol.MemberID, name string) (*connection, error) {
+func (network *Network) dialAddress(
+	ctx context.Context, address string, expectedMember *protocol.MemberID, name string,
+) (*connection, error) {
 	// This runs before the client's last flight, which the owner of the address could otherwise pass to a third gateway.
 	checkServer := func(record *Record) error {
 		if expectedMember != nil && record.Member != *expectedMember {

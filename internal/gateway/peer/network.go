@@ -179,7 +179,8 @@ func (connection *connection) Close() error {
 // performHandshake authenticates raw, or closes it. newTLSConnection is tls.Client or tls.Server.
 // protocolNames are for ALPN. checkPeer receives the record of a certificate that has passed verifyCertificate.
 func (network *Network) performHandshake(
-	ctx context.Context, raw net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn, protocolNames []string, checkPeer func(*Record) error,
+	ctx context.Context, raw net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn,
+	protocolNames []string, checkPeer func(*Record) error,
 ) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()

@@ -35,7 +35,9 @@ func startGateway(t testing.TB, signers *testnet.Network, member protocol.Member
 }
 
 // startGatewayOf is startGateway for a gateway that verifies its peers with trust.
-func startGatewayOf(t testing.TB, trust *protocol.TrustStore, signers *testnet.Network, member protocol.MemberID, batch uint64) *testGateway {
+func startGatewayOf(
+	t testing.TB, trust *protocol.TrustStore, signers *testnet.Network, member protocol.MemberID, batch uint64,
+) *testGateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)

@@ -68,7 +68,8 @@ func (batches *Batches) CheckRecords(batch uint64) error {
 // SaveRepair stores an applied batch again. content is nil if it is void.
 func (batches *Batches) SaveRepair(outcome *stream.Outcome, content *stream.Content) error {
 	saveRecord := func(number uint64, parts ...[]byte) error {
-		return segmentlog.WriteRecordFile(batches.getRepairPath(number), segmentlog.Record{Number: number, FurtherParts: parts}, batches.faultHook)
+		record := segmentlog.Record{Number: number, FurtherParts: parts}
+		return segmentlog.WriteRecordFile(batches.getRepairPath(number), record, batches.faultHook)
 	}
 	err := atomicfile.MakeDirectory(batches.repairDirectory, 0o700)
 	if content != nil {

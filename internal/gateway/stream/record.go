@@ -41,7 +41,8 @@ func (content *Content) EncodeRecord() [][]byte {
 	return parts
 }
 
-// DecodeRecord returns the Body, the Chunks and the ForkHeaders of a record. It retains encoded, and checks only that each chunk has its header.
+// DecodeRecord returns the Body, the Chunks and the ForkHeaders of a record.
+// It retains encoded, and checks only that each chunk has its header.
 func DecodeRecord(encoded []byte) (*Content, error) {
 	content, bodySize := &Content{Body: new(erasure.Body)}, len(encoded)
 	var descriptor entry.Descriptor
@@ -89,7 +90,8 @@ func (state *State) ResolveCut(set *protocol.MemberSet, content *Content) (*lane
 	for _, chunk := range content.Chunks {
 		headers[chunk.Header.ID] = chunk.Header
 	}
-	applied, isComplete := lane.ApplyCut(state.Lanes, set, state.Batch+1, content.Cut, func(id protocol.Hash) *lane.Header { return headers[id] })
+	findHeader := func(id protocol.Hash) *lane.Header { return headers[id] }
+	applied, isComplete := lane.ApplyCut(state.Lanes, set, state.Batch+1, content.Cut, findHeader)
 	isComplete = isComplete && len(applied.Delivered) == len(content.Chunks) && len(applied.ForkHeaders) == len(content.ForkHeaders)
 	for index := 0; isComplete && index < len(content.Chunks); index++ {
 		isComplete = applied.Delivered[index].ID == content.Chunks[index].Header.ID

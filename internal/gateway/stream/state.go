@@ -120,7 +120,8 @@ type Content struct {
 	Violation error
 }
 
-// CheckContent decodes the cut of body or applies [VerifyRuns] to body, which has been built or verified with the code of the member set of verifier.
+// CheckContent decodes the cut of body or applies [VerifyRuns] to body,
+// which has been built or verified with the code of the member set of verifier.
 func CheckContent(verifier *protocol.Verifier, body *erasure.Body) *Content {
 	if len(body.InvalidShards) > 0 {
 		return &Content{Body: body, Violation: errors.New("shards are not a codeword")}
