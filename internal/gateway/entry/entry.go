@@ -108,17 +108,21 @@ func (delivery *Delivery) Transcode(c *codec.Codec) {
 	delivery.Entry.Transcode(c)
 }
 
-// HashLeaf returns the RFC 6962 leaf hash of the encoding of delivery. It does not allocate for a small entry.
-func (delivery *Delivery) HashLeaf() protocol.Hash {
-	leaf := binary.BigEndian.AppendUint32(make([]byte, 1, 1024), uint32(delivery.Member))
-	return sha256.Sum256(append(binary.BigEndian.AppendUint64(leaf, delivery.Sequence), delivery.Entry...))
+// HashLeaf returns the RFC 6962 leaf hash of the encoding of delivery.
+func (delivery *Delivery) HashLeaf() protocol.Hash { return delivery.hashLeafInBuffer(new([]byte)) }
+
+// hashLeafInBuffer overwrites buffer, and enlarges it if necessary.
+func (delivery *Delivery) hashLeafInBuffer(buffer *[]byte) protocol.Hash {
+	leaf := binary.BigEndian.AppendUint32(append((*buffer)[:0], 0), uint32(delivery.Member))
+	*buffer = append(binary.BigEndian.AppendUint64(leaf, delivery.Sequence), delivery.Entry...)
+	return sha256.Sum256(*buffer)
 }
 
 // BuildTree returns the tree whose root is the Root of the [Link] of deliveries.
 func BuildTree(deliveries []Delivery) *protocol.Tree {
-	leafHashes := make([]protocol.Hash, len(deliveries))
+	leafHashes, buffer := make([]protocol.Hash, len(deliveries)), new([]byte)
 	for index := range deliveries {
-		leafHashes[index] = deliveries[index].HashLeaf()
+		leafHashes[index] = deliveries[index].hashLeafInBuffer(buffer)
 	}
 	return protocol.NewTree(leafHashes)
 }

@@ -222,7 +222,7 @@ func (outcome *Outcome) appendDeliveries(set *protocol.MemberSet, deliveries []e
 		}
 	}
 	if len(deliveries) > 0 {
-		outcome.Link.EntryCount, outcome.Link.Root = uint32(len(deliveries)), entry.BuildTree(deliveries).GetRoot()
+		outcome.Link.EntryCount, outcome.Link.Root = uint32(len(deliveries)), entry.ComputeRoot(deliveries)
 		outcome.StreamHash = outcome.Link.ExtendStream(outcome.StreamHash)
 	}
 }
