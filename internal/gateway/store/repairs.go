@@ -58,11 +58,18 @@ func (batches *Batches) readRepairable(batch, number uint64) ([]byte, error) {
 
 // CheckRecords returns the error of reading batch from the disk, without decoding its content.
 func (batches *Batches) CheckRecords(batch uint64) error {
-	outcome, err := batches.readStoredOutcome(batch)
-	if err == nil && outcome.Descriptor != nil {
-		_, err = batches.ReadBody(batch)
-	}
+	_, err := batches.ScrubRecords(batch)
 	return err
+}
+
+// ScrubRecords is CheckRecords, and also returns the size of the batch's content in bytes.
+func (batches *Batches) ScrubRecords(batch uint64) (size int, err error) {
+	outcome, err := batches.readStoredOutcome(batch)
+	if err != nil || outcome.Descriptor == nil {
+		return 0, err
+	}
+	body, err := batches.ReadBody(batch)
+	return len(body), err
 }
 
 // SaveRepair stores an applied batch again. content is nil if it is void.
