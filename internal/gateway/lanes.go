@@ -67,7 +67,8 @@ func (gateway *gateway) startLanes(ctx context.Context) (*lanedriver.Driver, err
 	testing := &gateway.config.Testing
 	driver := lanedriver.New(gateway.Services, lanedriver.Options{
 		Directory: gateway.config.DataDirectory, Crypto: lanekeys.New(seed),
-		SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook, FilterFrame: testing.FilterFrame, AlwaysShardsCuts: testing.AlwaysRelays,
+		SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
+		AlterProposal: testing.AlterProposal, FilterFrame: testing.FilterFrame, AlwaysShardsCuts: testing.AlwaysRelays,
 	})
 	gateway.closers = append(gateway.closers, driver.Close)
 	gateway.Goroutines.Go(func() { driver.Run(ctx) })

@@ -106,15 +106,6 @@ func stopProducers(producers ...*producer) (maxDuration time.Duration) {
 	return maxDuration
 }
 
-// addStandby returns a further gateway of the member of f, with an empty disk.
-func (f *firm) addStandby() *firm {
-	standby := &firm{cluster: f.cluster, member: f.member, config: f.config}
-	standby.config.DataDirectory, standby.config.PeerAddress = f.TempDir(), "standby."+f.config.PeerAddress
-	standby.config.Logger = f.config.Logger.With("is_standby", true)
-	f.Cleanup(standby.stopGateway)
-	return standby
-}
-
 // readMetric returns the value of the series with name, which includes its labels, or 0.
 func (f *firm) readMetric(name string) float64 {
 	response := f.sendRequest(http.MethodGet, "/metrics", nil)
@@ -228,7 +219,7 @@ func TestLanesContinueAfterAllGatewaysRestart(t *testing.T) {
 func TestStandbyTakesOverOnlyFromStoppedGateway(t *testing.T) {
 	runLanes(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		c.startAndWait(c.firms...)
-		active, standby := c.firms[1], c.firms[1].addStandby()
+		active, standby := c.firms[1], c.firms[1].addGateway(c.TempDir())
 		producers := append(startProducers(c.firms[2:], 5, 100), active.startProducer(5, 100, standby))
 		for range 2 {
 			standby.startGateway()
@@ -252,7 +243,7 @@ func TestStandbyTakesOverOnlyFromStoppedGateway(t *testing.T) {
 
 func TestPartitionedGatewayIsSupersededAndStaysStandby(t *testing.T) {
 	runLanes(t, clusterOptions{memberCount: 4}, func(c *cluster) {
-		first, second := c.firms[1], c.firms[1].addStandby()
+		first, second := c.firms[1], c.firms[1].addGateway(c.TempDir())
 		setConnected := first.interceptDials()
 		c.startAndWait(c.firms...)
 		second.startGateway()

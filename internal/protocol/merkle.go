@@ -36,7 +36,9 @@ var (
 func HashLeaf(leaf []byte) Hash { return hashPrefixed(rfc6962.RFC6962LeafHashPrefix, leaf, nil) }
 
 // HashNode returns the RFC 6962 hash of an inner node.
-func HashNode(left, right Hash) Hash { return hashPrefixed(rfc6962.RFC6962NodeHashPrefix, left[:], right[:]) }
+func HashNode(left, right Hash) Hash {
+	return hashPrefixed(rfc6962.RFC6962NodeHashPrefix, left[:], right[:])
+}
 
 // StampLeafKind separates the leaves of stamp trees, so that a client's digest
 // cannot pose as a nonce or as the root of another tree.

@@ -22,6 +22,7 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/lane"
 	"laketon.example/laketon/internal/gateway/lane/rules"
+	"laketon.example/laketon/internal/gateway/leader"
 	"laketon.example/laketon/internal/gateway/mesh"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/diskfault"
@@ -37,7 +38,9 @@ type Options struct {
 	FaultHook   diskfault.Hook
 	// AlwaysShardsCuts lets a test disperse a small cut like a large one.
 	AlwaysShardsCuts bool
-	// FilterFrame is nil, except to test a faulty gateway. It returns the frame that receiver gets instead, or nil.
+	// AlterProposal and FilterFrame are nil, except to test a faulty gateway.
+	AlterProposal func(*leader.Proposal)
+	// FilterFrame returns the frame that receiver gets instead, or nil.
 	FilterFrame func(receiver protocol.MemberID, frame *mesh.Frame) *mesh.Frame
 }
 

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/gateway/chain"
-	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/gateway/lane"
 	"laketon.example/laketon/internal/gateway/lane/rules"
+	"laketon.example/laketon/internal/gateway/leader"
 	"laketon.example/laketon/internal/gateway/mesh"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -40,18 +40,20 @@ func (driver *Driver) leadBatch(number uint64, cut *lane.Cut) error {
 	if err != nil {
 		return err
 	}
-	startTime, content := time.Now(), codec.Encode(cut)
-	encoding := batch.Code.EncodeContent(content)
-	body := &erasure.Body{Content: content, Descriptor: entry.Descriptor{
-		Batch: number, HeaderHash: batch.Header.ComputeHash(), ContentSize: uint32(len(content)), IsCut: true, ShardRoot: encoding.GetRoot(),
-		StreamHash: state.StreamHash, CursorsHash: state.ComputeCursorsHash(),
-	}}
+	startTime, proposal := time.Now(), leader.NewProposal(batch, state, codec.Encode(cut))
+	proposal.Descriptor.IsCut = true
+	isSharded := len(proposal.Content) > maxWholeCutSize || driver.options.AlwaysShardsCuts
+	if driver.options.AlterProposal != nil {
+		driver.options.AlterProposal(proposal)
+		isSharded = true
+	}
+	body := &erasure.Body{Descriptor: proposal.Descriptor, Content: proposal.Content}
 	signatures := driver.cuts.expectSignatures(number, batch.Verifier.GetMemberCount())
 	whole := &mesh.Frame{Type: FrameCut, Parts: [][]byte{body.Encode()}}
 	for index := range batch.Verifier.MemberSet.Members {
 		member, frame := batch.Verifier.MemberSet.Members[index].ID, whole
-		if len(content) > maxWholeCutSize || driver.options.AlwaysShardsCuts {
-			described := &erasure.DescribedShard{Descriptor: body.Descriptor, Shard: encoding.GetShard(index)}
+		if isSharded {
+			described := &erasure.DescribedShard{Descriptor: body.Descriptor, Shard: proposal.Shards[index]}
 			frame = &mesh.Frame{Type: FrameCutShard, Parts: [][]byte{described.Encode()}}
 		}
 		if member != driver.Member {

@@ -21,7 +21,8 @@ type Proposal struct {
 	Shards []erasure.Shard
 }
 
-func newProposal(batch *chain.Batch, state *stream.State, content []byte) *Proposal {
+// NewProposal returns the proposal of content, whose descriptor has state.
+func NewProposal(batch *chain.Batch, state *stream.State, content []byte) *Proposal {
 	proposal := &Proposal{Batch: batch, Descriptor: entry.Descriptor{
 		Batch: batch.Number, HeaderHash: batch.Header.ComputeHash(), StreamHash: state.StreamHash, CursorsHash: state.ComputeCursorsHash(),
 	}}

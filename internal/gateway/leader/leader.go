@@ -102,7 +102,7 @@ func (leader *Leader) leadBatch(collection *collection) error {
 		collection.abortCollection()
 		return err
 	}
-	proposal := newProposal(batch, state, collection.buildContent(collection.capacity))
+	proposal := NewProposal(batch, state, collection.buildContent(collection.capacity))
 	if leader.alterProposal != nil {
 		leader.alterProposal(proposal)
 	}

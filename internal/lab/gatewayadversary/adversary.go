@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"laketon.example/laketon/internal/gateway"
+	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/gateway/leader"
@@ -28,11 +29,12 @@ type behaviour struct {
 	answerReader    peer.Handler
 	corruptsAnswers bool
 	floods          bool
+	withholdsChunks bool
 }
 
 var behaviours = map[string]behaviour{
-	"censoring":       {alterProposal: func(_ *adversary, p *leader.Proposal) { p.SetContent(nil) }},
-	"withholding":     {alterProposal: func(a *adversary, p *leader.Proposal) { a.withholdShards(p, 0) }, answerReader: withholdAnswer},
+	"censoring":       {alterProposal: censorEntries},
+	"withholding":     {alterProposal: withholdFromMost, answerReader: withholdAnswer, withholdsChunks: true},
 	"too_few_storers": {alterProposal: func(a *adversary, p *leader.Proposal) { a.withholdShards(p, 1) }},
 	"wrong_parity":    {alterProposal: corruptParity},
 	"replayed_runs":   {alterProposal: (*adversary).replayRuns},
@@ -62,12 +64,14 @@ type adversary struct {
 	names          []string
 	coalition      []protocol.MemberID
 	earlierContent atomic.Pointer[[]byte]
+	latest         atomic.Pointer[chain.Batch]
 }
 
 // InstallBehaviours makes a gateway of coalition take the behaviours in turn, one for each batch. names is valid and not empty.
 func InstallBehaviours(options *gateway.TestOptions, coalition []protocol.MemberID, names ...string) {
 	a := &adversary{names: names, coalition: coalition}
 	options.AlterProposal, options.WrapHandler, options.RunExtraRole = a.alterProposal, a.wrapHandler, a.floodLeaders
+	options.FilterFrame = a.filterFrame
 }
 
 func (a *adversary) selectBehaviour(batch uint64) behaviour {
@@ -80,16 +84,26 @@ func (a *adversary) alterProposal(proposal *leader.Proposal) {
 	}
 }
 
-// withholdShards gives shards to so few honest members that, with the coalition, missingCount fewer than the threshold can sign.
-func (a *adversary) withholdShards(proposal *leader.Proposal, missingCount int) {
-	members := proposal.Batch.Verifier.MemberSet.Members
-	withheldCount := len(members) - protocol.ComputeStorerThreshold(len(members)) + missingCount
+// listExcluded returns so many honest members that, without them, missingCount fewer than the threshold can sign.
+func (a *adversary) listExcluded(batch *chain.Batch, missingCount int) (excluded []protocol.MemberID) {
+	members := batch.Verifier.MemberSet.Members
+	excludedCount := len(members) - protocol.ComputeStorerThreshold(len(members)) + missingCount
 	for index := range members {
-		if withheldCount > 0 && !slices.Contains(a.coalition, members[index].ID) {
-			proposal.Shards[index], withheldCount = erasure.Shard{}, withheldCount-1
+		if len(excluded) < excludedCount && !slices.Contains(a.coalition, members[index].ID) {
+			excluded = append(excluded, members[index].ID)
 		}
 	}
+	return excluded
 }
+
+func (a *adversary) withholdShards(proposal *leader.Proposal, missingCount int) {
+	for _, member := range a.listExcluded(proposal.Batch, missingCount) {
+		index, _ := proposal.Batch.Verifier.MemberSet.FindIndex(member)
+		proposal.Shards[index] = erasure.Shard{}
+	}
+}
+
+func withholdFromMost(a *adversary, proposal *leader.Proposal) { a.withholdShards(proposal, 0) }
 
 func corruptParity(_ *adversary, proposal *leader.Proposal) {
 	var shards [][]byte
@@ -138,6 +152,10 @@ func (a *adversary) wrapHandler(route peer.Route, handler peer.Handler) peer.Han
 // floodLeaders sends each leader runs of the greatest size, and requests for its stored data, while that builds its batch.
 func (a *adversary) floodLeaders(ctx context.Context, services *core.Services) {
 	for batch := range services.Chain.IterateLatest(ctx) {
+		a.latest.Store(batch)
+		if services.HasLanes {
+			a.fillLane(ctx, services, batch)
+		}
 		if !a.selectBehaviour(batch.Number).floods {
 			continue
 		}
@@ -150,7 +168,9 @@ func (a *adversary) floodLeaders(ctx context.Context, services *core.Services) {
 		}
 		run := make([]byte, stream.ComputeMaxRunSize(batch.Parameters.GetMaxBatchBytes()))
 		for range floodRequestCount {
-			sendRequest(peer.PutRun, batch.Number, run)
+			if !services.HasLanes {
+				sendRequest(peer.PutRun, batch.Number, run)
+			}
 			sendRequest(peer.GetShard, batch.GetStateBatch(), nil)
 			sendRequest(peer.GetBatch, batch.GetStateBatch(), nil)
 		}
