@@ -130,10 +130,10 @@ func (store *Store[Chunk]) AddChunk(id protocol.Hash, decoded *Chunk) {
 	channels.SendSignal(store.hasWork)
 }
 
-// ReadChunk returns a chunk, which may not be synced yet. It deletes a damaged one, so that this can be added again.
-func (store *Store[Chunk]) ReadChunk(id protocol.Hash) (*Chunk, error) {
+// readChunk is LoadChunk without a change of the cache.
+func (store *Store[Chunk]) readChunk(id protocol.Hash) (*Chunk, error) {
 	for {
-		decoded, number := store.locateChunk(id)
+		decoded, number := store.findRecord(id)
 		if decoded != nil {
 			return decoded, nil
 		} else if number == 0 {
@@ -143,7 +143,7 @@ func (store *Store[Chunk]) ReadChunk(id protocol.Hash) (*Chunk, error) {
 		if err == nil {
 			_, decoded, err = store.options.DecodeChunk(payload)
 			return decoded, err
-		} else if _, currentNumber := store.locateChunk(id); currentNumber != number {
+		} else if _, currentNumber := store.findRecord(id); currentNumber != number {
 			continue // The writer has moved it, or it is deleted.
 		} else if !errors.Is(err, segmentlog.ErrNotFound) && !errors.Is(err, recordlog.ErrDamaged) {
 			return nil, err
@@ -153,13 +153,35 @@ func (store *Store[Chunk]) ReadChunk(id protocol.Hash) (*Chunk, error) {
 	}
 }
 
-// HasChunk reports whether a chunk is stored, without reading it.
-func (store *Store[Chunk]) HasChunk(id protocol.Hash) bool {
-	decoded, number := store.locateChunk(id)
-	return decoded != nil || number > 0
+// LocateChunk reports whether a chunk is stored, and whether LoadChunk would read it from the disk.
+func (store *Store[Chunk]) LocateChunk(id protocol.Hash) (isStored, isOnlyOnDisk bool) {
+	decoded, number := store.findRecord(id)
+	return decoded != nil || number > 0, decoded == nil && number > 0
 }
 
-func (store *Store[Chunk]) locateChunk(id protocol.Hash) (decoded *Chunk, number uint64) {
+// LoadChunk returns a chunk, which may not be synced yet, and keeps it in the cache.
+// It deletes a damaged one, so that this can be added again.
+func (store *Store[Chunk]) LoadChunk(id protocol.Hash) (*Chunk, error) {
+	decoded, err := store.readChunk(id)
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if stored := store.chunks[id]; err == nil && stored != nil && stored.decoded == nil {
+		stored.decoded = decoded
+		store.cacheChunk(stored)
+	}
+	return decoded, err
+}
+
+// cacheChunk adds a synced chunk to the cache, and evicts the oldest ones beyond its size. The caller holds mutex.
+func (store *Store[Chunk]) cacheChunk(added *storedChunk[Chunk]) {
+	added.cacheElement = store.cached.PushBack(added)
+	store.cachedSize += added.size
+	for store.cachedSize > store.options.MaxCacheSize {
+		store.evictChunk(store.cached.Front().Value.(*storedChunk[Chunk]))
+	}
+}
+
+func (store *Store[Chunk]) findRecord(id protocol.Hash) (decoded *Chunk, number uint64) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if stored := store.chunks[id]; stored != nil {

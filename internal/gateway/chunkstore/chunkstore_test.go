@@ -101,7 +101,7 @@ func (store *testStore) addAndSync(number int) {
 }
 
 func (store *testStore) requireChunk(number int) {
-	actual, err := store.ReadChunk(buildID(number))
+	actual, err := store.LoadChunk(buildID(number))
 	require.NoError(store, err)
 	require.Equal(store, buildChunk(number), actual.content)
 }
@@ -136,6 +136,27 @@ func TestChunksShareSyncsAndOutlastRestart(t *testing.T) {
 			require.Equal(t, buildChunk(number), store.loaded[buildID(number)])
 			store.requireChunk(number)
 		}
+	})
+}
+
+func TestCacheHoldsLastSyncedOrLoadedChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chunkSize := len(protocol.Hash{}) + len(buildChunk(0))
+		store := openStore(t, chunkstore.Options[testChunk]{Directory: t.TempDir(), MaxCacheSize: 2 * chunkSize})
+		listOnlyOnDisk := func() (numbers []int) {
+			for number := range 4 {
+				if _, isOnlyOnDisk := store.LocateChunk(buildID(number)); isOnlyOnDisk {
+					numbers = append(numbers, number)
+				}
+			}
+			return numbers
+		}
+		for number := range 3 {
+			store.addAndSync(number)
+		}
+		require.Equal(t, []int{0}, listOnlyOnDisk())
+		store.requireChunk(0)
+		require.Equal(t, []int{1}, listOnlyOnDisk())
 	})
 }
 
@@ -207,7 +228,7 @@ func TestDamageAndTornWriteCostOnlyTheirChunks(t *testing.T) {
 		require.Len(t, store.loaded, 3)
 		content[bytes.Index(content, buildChunk(1))]++
 		require.NoError(t, os.WriteFile(path, content[:len(content)-1], 0o600))
-		_, err = store.ReadChunk(buildID(1))
+		_, err = store.LoadChunk(buildID(1))
 		require.ErrorIs(t, err, chunkstore.ErrNotFound)
 		require.Positive(t, store.failureCount.Load())
 		store.addAndSync(1)

@@ -103,7 +103,7 @@ func (store *Store[Chunk]) writeChunks() error {
 	var written []*storedChunk[Chunk]
 	var records []segmentlog.Record
 	for _, selected := range slices.Concat(added, copied) {
-		decoded, err := store.ReadChunk(selected.id)
+		decoded, err := store.readChunk(selected.id)
 		if errors.Is(err, ErrNotFound) {
 			continue
 		} else if err != nil {
@@ -139,13 +139,9 @@ func (store *Store[Chunk]) completeSync(added, written []*storedChunk[Chunk], re
 	for _, synced := range added {
 		store.unsyncedSize -= synced.size
 		if store.chunks[synced.id] == synced {
-			synced.cacheElement = store.cached.PushBack(synced)
-			store.cachedSize += synced.size
+			store.cacheChunk(synced)
 			ids = append(ids, synced.id)
 		}
-	}
-	for store.cachedSize > store.options.MaxCacheSize {
-		store.evictChunk(store.cached.Front().Value.(*storedChunk[Chunk]))
 	}
 	return ids
 }

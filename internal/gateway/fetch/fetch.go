@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/gateway/lane"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/store"
 	"laketon.example/laketon/internal/gateway/stream"
@@ -29,7 +30,7 @@ const (
 	batchHedgeDivisor = 8
 )
 
-const maxSealedStateSize = 1024 + 20*protocol.MaxMemberCount
+var maxSealedStateSize = 1024 + protocol.MaxMemberCount*(len(codec.Encode(new(entry.Cursor)))+len(codec.Encode(new(lane.Lane))))
 
 // prefetch is an attempt that began before its batch was final. content is set, or stays nil, before done is closed.
 type prefetch struct {

@@ -19,6 +19,8 @@ const (
 	minCodedSize = 32 << 10
 	// maxWholeUploadTime is about what coding costs in relays' delay and a second trip. A chunk whose copies take longer is coded.
 	maxWholeUploadTime = 20 * time.Millisecond
+	// maxChunkReadsPerSecond applies to all peers together.
+	maxChunkReadsPerSecond = 32
 )
 
 // openChunkStore returns false if ctx ends first.
@@ -84,18 +86,29 @@ func (driver *Driver) findChunk(id protocol.Hash) *lane.Chunk {
 	if chunks == nil {
 		return nil
 	}
-	chunk, err := chunks.ReadChunk(id)
+	chunk, err := chunks.LoadChunk(id)
 	if !errors.Is(err, chunkstore.ErrNotFound) {
 		driver.ReportFailure(core.OperationDisk, err)
 		return chunk
 	}
 	driver.updateMachine(func(now time.Duration) {
-		if driver.headers[id] != nil && !chunks.HasChunk(id) {
+		if isStored, _ := chunks.LocateChunk(id); driver.headers[id] != nil && !isStored {
 			driver.deleteChunks(id)
 			driver.machine.HandleLostChunk(now, id)
 		}
 	})
 	return nil
+}
+
+// answerPiece limits the chunks that peers make the gateway read from the disk, because each is 128 times as large as its piece.
+// A refused peer gets the chunk from another one, or in the record of its batch.
+func (driver *Driver) answerPiece(request *lane.GetPiece) lane.Message {
+	if chunks := driver.chunks.Load(); chunks != nil {
+		if isStored, isOnlyOnDisk := chunks.LocateChunk(request.ID); isStored && (!isOnlyOnDisk || driver.chunkReads.Allow()) {
+			return request.BuildAnswer(driver.findChunk(request.ID))
+		}
+	}
+	return request.BuildAnswer(nil)
 }
 
 func (driver *Driver) newBroadcaster() *broadcast.Broadcaster {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/broadcast"
@@ -55,6 +56,8 @@ type Driver struct {
 	cuts        cutTable
 	// jobSlots bounds the concurrent signature work.
 	jobSlots *semaphore.Weighted
+	// chunkReads limits answerPiece.
+	chunkReads *rate.Limiter
 	// peers lists the other members of the latest member set and of that of the applied batch.
 	peers atomic.Pointer[[]protocol.MemberID]
 	// pauseEnds maps a lagging member to the time.Time until which it gets no chunks.
@@ -82,6 +85,7 @@ func New(services *core.Services, options Options) *Driver {
 		Services: services, options: options, startTime: time.Now(), metrics: newMetrics(services.Metrics.Registry),
 		cuts: cutTable{byBatch: map[uint64]*batchCuts{}}, jobSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		timeoutChanged: make(chan struct{}, 1), headers: map[protocol.Hash]*lane.Header{}, unsyncedIDs: map[protocol.Hash]bool{},
+		chunkReads: rate.NewLimiter(maxChunkReadsPerSecond, maxChunkReadsPerSecond),
 	}
 	driver.peers.Store(new([]protocol.MemberID))
 	driver.mesh, driver.broadcaster = driver.newMesh(), driver.newBroadcaster()

@@ -123,7 +123,7 @@ func (driver *Driver) handleMessage(sender protocol.MemberID, body []byte) (*mes
 	}
 	var reply lane.Message
 	if request, isPieceRequest := message.(*lane.GetPiece); isPieceRequest {
-		reply = request.BuildAnswer(driver.findChunk(request.ID))
+		reply = driver.answerPiece(request)
 	} else {
 		driver.updateMachine(func(now time.Duration) { reply = driver.machine.HandleMessage(now, sender, message) })
 	}
