@@ -259,37 +259,18 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	return nil
 }
 
-// findReplacementBatch returns the member's first batch if its admission has also removed a member, which may be the same firm, and otherwise 0.
-func (gateway *gateway) findReplacementBatch() uint64 {
+// findFormerIDEndBatch returns the batch after the last removal of any member up to this member's admission, or 0.
+// That member may be the same firm under another name, so no key of the firm under an earlier id is final from that batch on.
+func (gateway *gateway) findFormerIDEndBatch() (endBatch uint64) {
 	for _, handover := range gateway.config.Node.GetTrustStore().ListHandovers() {
 		lastBatch := handover.Certificate.Header.Batch
-		hasMember := func(batch uint64) bool {
-			return gateway.Chain.FindVerifier(batch).MemberSet.FindMember(gateway.Member) != nil
-		}
-		if len(handover.Update.Removed) > 0 && !hasMember(lastBatch) && hasMember(lastBatch+1) {
-			return lastBatch + 1
-		}
-	}
-	return 0
-}
-
-// findFormerIDEndBatch returns the batch after the last removal of an earlier member with this member's name, or 0.
-func (gateway *gateway) findFormerIDEndBatch() uint64 {
-	trust, names, endBatchByName := gateway.config.Node.GetTrustStore(), map[protocol.MemberID]string{}, map[string]uint64{}
-	for _, member := range trust.GetGenesis().MemberSet.Members {
-		names[member.ID] = member.Name
-	}
-	for _, handover := range trust.ListHandovers() {
-		for _, removed := range handover.Update.Removed {
-			endBatchByName[names[removed]] = handover.Certificate.Header.Batch + 1
-		}
-		for _, member := range handover.Update.Updated {
-			if names[member.ID] = member.Name; member.ID == gateway.Member {
-				return endBatchByName[member.Name]
-			}
+		if gateway.Chain.FindVerifier(lastBatch).MemberSet.NextMemberID > gateway.Member {
+			break
+		} else if len(handover.Update.Removed) > 0 {
+			endBatch = lastBatch + 1
 		}
 	}
-	return 0
+	return endBatch
 }
 
 func (gateway *gateway) openStores() (err error) {
@@ -297,7 +278,7 @@ func (gateway *gateway) openStores() (err error) {
 	queueOptions := queue.Options{
 		Directory: config.DataDirectory, Member: gateway.Member, ReportFailure: func(err error) { gateway.ReportFailure(core.OperationDisk, err) },
 		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
-		MinKeyFloorBatch: max(gateway.findReplacementBatch(), formerIDEndBatch), HasFormerMemberID: formerIDEndBatch > 0,
+		MinKeyFloorBatch: formerIDEndBatch,
 	}
 	if config.HasLanes {
 		if err := checkNoPendingEntries(queueOptions); err != nil {

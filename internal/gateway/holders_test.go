@@ -185,6 +185,7 @@ func TestStreamContinuesAfterChangeThatReplacesAllMembers(t *testing.T) {
 		for _, f := range joiners {
 			c.waitUntil("the joiner is ready", f.isReady)
 		}
+		joiners[0].firstAttemptBatch = new(joiners[0].getStatus().AppliedBatch + 1)
 		require.Empty(c, joiners[0].postNewEntries(1, 1))
 		c.waitUntil("the entry is final", func() bool { return len(joiners[1].listFinalKeys(joiners[0].member)) == 1 })
 	})

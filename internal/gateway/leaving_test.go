@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/peer"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -245,13 +243,18 @@ func (c *cluster) rejoinWithFinalEntry() (joiner *firm, posted document.PostedEn
 	return joiner, leaver.acknowledged[0]
 }
 
-func TestFirmThatRejoinsUnderItsNameRepeatsNoEntry(t *testing.T) {
+func TestFirmThatRejoinsRepeatsNoEntry(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const removalBatch = 24
 	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = removalBatch }
 	leaving, names := []protocol.MemberID{3}, []string{"member-0003"}
-	for _, edits := range [][]testnet.Edit{{{Leaving: leaving, JoinCount: 1, JoinerNames: names}}, {{Leaving: leaving}, {JoinCount: 1, JoinerNames: names}}} {
-		t.Run(fmt.Sprint("changeCount=", len(edits)), func(t *testing.T) {
+	for name, edits := range map[string][]testnet.Edit{
+		"same name, one change":     {{Leaving: leaving, JoinCount: 1, JoinerNames: names}},
+		"same name, two changes":    {{Leaving: leaving}, {JoinCount: 1, JoinerNames: names}},
+		"another name, one change":  {{Leaving: leaving, JoinCount: 1}},
+		"another name, two changes": {{Leaving: leaving}, {JoinCount: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 5, edits: edits, editParameters: editParameters}, func(c *cluster) {
 				joiner, posted := c.rejoinWithFinalEntry()
 				for _, joiner.firstAttemptBatch = range []*uint64{nil, new(uint64(removalBatch))} {
@@ -263,14 +266,4 @@ func TestFirmThatRejoinsUnderItsNameRepeatsNoEntry(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestKnownIssueFirmThatRejoinsUnderAnotherNameRepeatsEntry(t *testing.T) {
-	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = 24 }
-	runCluster(t, clusterOptions{memberCount: 5, edits: []testnet.Edit{{Leaving: []protocol.MemberID{3}, JoinCount: 1}}, editParameters: editParameters}, func(c *cluster) {
-		joiner, posted := c.rejoinWithFinalEntry()
-		_, _ = joiner.postEntries(posted)
-		joiner.waitForEmptyQueue()
-		knownissue.RequireReproduced(t, slices.Equal([]string{posted.Key}, c.firms[0].listFinalKeys(joiner.member)))
-	})
 }

@@ -8,6 +8,9 @@ Found by a model testing gateways with real processes.
 - **A gap,** found by a model testing the fix: a lost ledger passed no `first_attempt_batch`, and paid again. A new ledger now passes 1. A firm that really is new then creates its ledger as after a `key-expired`.
 - **Rejected:** that floor for every joiner, whose application may rightly pass an earlier batch. Requiring the field at such a gateway, which would refuse each new firm that omits it.
 - **Test:** `gateway.JoinerRefusesRetryOfFirmThatItMayReplace`, which failed without the fix, and the step `gateway-examples`.
-- **A second gap,** found by a model reading the fix: a retry without `first_attempt_batch`, or after two separate changes, was final again. A gateway now takes a former member with its own name for its firm. It then requires the field, with a batch after that removal. Test: `gateway.FirmThatRejoinsUnderItsNameRepeatsNoEntry`, which failed without the fix.
+- **A second gap,** found by a model reading the fix: a retry without `first_attempt_batch`, or after two separate changes, was final again. A gateway now takes a former member with its own name for its firm. It then requires the field, with a batch after that removal. Its test failed without the fix.
 - **Cost:** such a firm needs the field for good, as after a lost disk.
-- **What remains:** under another name, the gateway has the inputs of a new firm's. Requiring the field of every joiner that replaces a member would refuse the requests of new firms that follow the released manual, as in `replacing_all_members_stops_stream`, and would still miss two separate changes. Test: `KnownIssueFirmThatRejoinsUnderAnotherNameRepeatsEntry`.
+- **A third gap:** under another name, the gateway has the inputs of a new firm's. It now takes every member that was removed before or with its admission for its firm, which also deleted the comparison of names. Test: `gateway.FirmThatRejoinsRepeatsNoEntry`, whose two cases with another name failed without the fix.
+- **This reverses the rejection above.** A new firm that omits `first_attempt_batch`, or passes 1, now gets `key-expired` at its first request in a network that has had a removal. That is loud and loses nothing, while the alternative pays twice silently, and the producers always pass the field.
+- **Also rejected:** refusing only a key and data that a removed member has made final. A joiner replays just 1,200 batches, so older retries would still pass.
+- **What remains:** a firm that joins under a second id before its first is removed is two members at once. A producer never moves between member ids, but an application that does so by hand pays twice.

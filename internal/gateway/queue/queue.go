@@ -40,11 +40,10 @@ type Options struct {
 	MaxPendingCount int
 	MaxKeyCount     int
 	// MinKeyFloorBatch follows the last batch in which the firm may have had another member id, whose keys the queue lacks.
+	// Unless it is 0, each new key needs a FirstAttemptBatch.
 	MinKeyFloorBatch uint64
-	// HasFormerMemberID states that the firm is known to have had another member id, so each new key needs firstAttemptBatch.
-	HasFormerMemberID bool
-	SegmentSize       int64
-	FaultHook         diskfault.Hook
+	SegmentSize      int64
+	FaultHook        diskfault.Hook
 	// ReportFailure, unless it is nil, receives the loss of a file, and failures to write one again.
 	ReportFailure func(error)
 }
