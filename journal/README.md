@@ -94,6 +94,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The time to collect runs](decisions/gateway-collection.md)
 - [Lanes on sockets and disks](decisions/lanes-on-sockets.md)
 - [Gateways under overload](decisions/gateway-overload.md)
+- [A POST answers at finality](decisions/answer-at-finality.md)
 - [Traces of late batches](decisions/late-batch-traces.md)
 - [The service report](decisions/service-report.md)
 

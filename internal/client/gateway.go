@@ -46,7 +46,9 @@ func (client *Client) CheckTokenTransport() error {
 func (gateway *Gateway) getURL() string { return gateway.connection.nodeURLs[0] }
 
 func (gateway *Gateway) buildCall(path string) apiCall {
-	return apiCall{method: http.MethodGet, url: gateway.getURL() + path, token: gateway.connection.Token, maxResponseSize: document.MaxEntriesRequestSize}
+	return apiCall{
+		method: http.MethodGet, url: gateway.getURL() + path, token: gateway.connection.Token, maxResponseSize: document.MaxEntriesRequestSize,
+	}
 }
 
 func exchangeReport[T any](ctx context.Context, gateway *Gateway, call apiCall) (*T, error) {
@@ -134,7 +136,7 @@ func (gateway *Gateway) postOnce(
 	ctx context.Context, request document.EntriesRequest, preference string, transferTimeout time.Duration,
 ) ([]document.EntryState, error) {
 	call, expectsFinal := gateway.buildCall("/v1/entries"), preference != document.PreferRespondAsync
-	call.method, call.body, call.preference, call.timeout = http.MethodPost, document.Encode(&request), preference, transferTimeout
+	call.method, call.body, call.preference, call.timeout = http.MethodPost, encodeEntriesRequest(request), preference, transferTimeout
 	if expectsFinal {
 		call.timeout += document.FinalityTimeout
 	}

@@ -109,7 +109,8 @@ func NewProducer(options ProducerOptions) (*Producer, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	producer := &Producer{
 		options: options, selector: &gatewaySelector{gateways: slices.Clone(options.Gateways)},
-		capacity: semaphore.NewWeighted(int64(options.MaxPendingSize)), wake: make(chan struct{}, 1), cancel: cancel, stopped: make(chan struct{}),
+		capacity: semaphore.NewWeighted(int64(options.MaxPendingSize)), wake: make(chan struct{}, 1),
+		cancel: cancel, stopped: make(chan struct{}),
 	}
 	go func() {
 		defer close(producer.stopped)

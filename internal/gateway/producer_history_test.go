@@ -131,7 +131,9 @@ func (a *application) checkAnswers(lines []document.StreamEntry) {
 		}
 		line := linesByKey[posted.Key]
 		require.Equal(a, posted, document.PostedEntry{Key: line.Key, Data: line.Data})
-		expected := document.EntryState{Key: line.Key, Status: document.EntryFinal, Batch: &line.Batch, Index: &line.Index, Sequence: &line.Sequence}
+		expected := document.EntryState{
+			Key: line.Key, Status: document.EntryFinal, Batch: &line.Batch, Index: &line.Index, Sequence: &line.Sequence,
+		}
 		require.Equal(a, expected, a.answers[index])
 	}
 	require.Empty(a, lines)

@@ -6,6 +6,7 @@ import { createServer } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { test, type TestContext } from 'node:test';
+import { encodeEntriesBody } from '../src/client/entries-body.js';
 import { Client, InvalidAnswerError } from '../src/client/index.js';
 import { matchFileDigest, verifyDocument, verifyGenesis } from '../src/index.js';
 import { loadStores, readSample, REPOSITORY_DIRECTORY, requireRefused, requireValid, SAMPLE_DIRECTORY } from './support.js';
@@ -74,6 +75,17 @@ test('postEntries retries only transient refusals, and accepts only final entrie
   await assert.rejects(gateway.postEntries(entries), { code: 'key-conflict' });
   await assert.rejects(gateway.postEntries(entries), InvalidAnswerError);
   assert.deepEqual(await gateway.queueEntries(entries), [pending]);
+});
+
+test('the body of a POST equals that of JSON.stringify', () => {
+  const allBytes = Uint8Array.from({ length: 256 }, (_, byte) => byte);
+  const entries = [{ key: '"a\\', data: allBytes }, { key: 'é😀', data: Uint8Array.of() }, { key: 'odd', data: allBytes.subarray(9, 12) }];
+  for (const fields of [{}, { after: undefined }, { first_attempt_batch: 7, after: '"' }]) {
+    for (let count = 0; count <= entries.length; count++) {
+      const listed = entries.slice(0, count).map(({ key, data }) => ({ key, data: Buffer.from(data).toString('hex') }));
+      assert.equal(Buffer.from(encodeEntriesBody(entries.slice(0, count), fields)).toString(), JSON.stringify({ entries: listed, ...fields }));
+    }
+  }
 });
 
 test('getProof refuses the proof of another entry', async (context) => {

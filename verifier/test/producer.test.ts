@@ -45,10 +45,13 @@ class GatewayModel {
     const waitAtHost = (condition: () => boolean) => waitUntil(() => host !== this.silentHost && condition(), signal);
     await waitAtHost(() => true);
     const isActive = host === this.activeHost;
-    if (pathname === '/v1/status') return Response.json({ state: isActive ? 'ready' : 'superseded', member: this.members[host], applied_batch: 6 });
+    const status = { state: isActive ? 'ready' : 'superseded', member: this.members[host], applied_batch: 6 };
+    if (pathname === '/v1/status') return Response.json(status);
     if (!isActive) return buildProblem(503, 'superseded');
-    if (typeof body !== 'string') return this.hasKey(searchParams.get('key') ?? '') ? Response.json({}) : buildProblem(404, 'entry-not-found');
-    const posted: PostBody = JSON.parse(body);
+    if (!(body instanceof Uint8Array)) {
+      return this.hasKey(searchParams.get('key') ?? '') ? Response.json({}) : buildProblem(404, 'entry-not-found');
+    }
+    const posted: PostBody = JSON.parse(new TextDecoder().decode(body));
     const keys = posted.entries.map(({ key }) => key);
     this.posts.push(posted);
     await sleepFor(this.getArrivalMillis(posted));
@@ -64,7 +67,8 @@ class GatewayModel {
 
 function startProducer(context: TestContext, options: ProducerOptions = {}, signal?: AbortSignal) {
   const model = new GatewayModel();
-  context.mock.method(globalThis, 'fetch', (url: string, init: RequestInit) => model.answerRequest(new URL(url), init.body, init.signal as AbortSignal));
+  context.mock.method(globalThis, 'fetch', (url: string, init: RequestInit) =>
+    model.answerRequest(new URL(url), init.body, init.signal as AbortSignal));
   const client = new Client(store, ['https://node.invalid'], { requestTimeoutMillis: 1000, ...(signal && { signal }) });
   const producer = new Producer(['a', 'b'].map((host) => client.openGateway(`https://${host}`, 'secret')), options);
   context.after(() => producer.close());
@@ -72,7 +76,8 @@ function startProducer(context: TestContext, options: ProducerOptions = {}, sign
     const timer = setInterval(() => model.finalizeKeys(), 5);
     context.after(() => clearInterval(timer));
   };
-  return { model, producer, startFinality, sendKey: (key: string, dataSize = 0) => producer.sendEntry({ key, data: new Uint8Array(dataSize) }, 1) };
+  const sendKey = (key: string, dataSize = 0) => producer.sendEntry({ key, data: new Uint8Array(dataSize) }, 1);
+  return { model, producer, startFinality, sendKey };
 }
 
 test('a producer keeps the order with repeated keys, reordered requests and emptied queues', TIMEOUT, async (context) => {

@@ -1,5 +1,6 @@
-import { abytes, bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
+import { abytes, hexToBytes } from '@noble/hashes/utils.js';
 import type { EntryProof } from './documents.js';
+import { encodeEntriesBody } from './entries-body.js';
 import { InvalidAnswerError, ProblemError, StatusError, TimeoutError } from './errors.js';
 import { type NodePool, requireAnswer } from './node-pool.js';
 import { type ApiRequest, Deadline, MAX_RESPONSE_SIZE, NodeSession, readChunks, type RemoteNode, sleepFor } from './node.js';
@@ -30,7 +31,8 @@ export interface FinalEntry {
 }
 
 export type EntryState = FinalEntry | {
-  readonly key: string; readonly status: 'pending' | 'undecided' | 'dropped'; readonly batch: null; readonly index: null; readonly sequence: null;
+  readonly key: string; readonly status: 'pending' | 'undecided' | 'dropped';
+  readonly batch: null; readonly index: null; readonly sequence: null;
 };
 
 interface PostOptions {
@@ -119,7 +121,8 @@ export class Gateway {
 
   /**
    * Returns the position of each entry once all are final. It repeats the request, which the keys make idempotent, while the gateway is
-   * unreachable or refuses temporarily. firstAttemptBatch is from before any of entries was first posted. For a flow of entries, use a Producer.
+   * unreachable or refuses temporarily. firstAttemptBatch is from before any of entries was first posted.
+   * For a flow of entries, use a Producer.
    */
   async postEntries(entries: readonly PostedEntry[], firstAttemptBatch?: number): Promise<FinalEntry[]> {
     return await this.#retryPost(entries, firstAttemptBatch, false) as FinalEntry[];
@@ -144,16 +147,19 @@ export class Gateway {
   }
 
   /** @internal Sends one request. Unless isAsync, every returned state is final. */
-  async postOnce(entries: readonly PostedEntry[], { firstAttemptBatch, after, isAsync = false, transferMillis, signal }: PostOptions): Promise<EntryState[]> {
-    const body = { entries: entries.map(({ key, data }) => ({ key, data: bytesToHex(data) })), first_attempt_batch: firstAttemptBatch, after };
+  async postOnce(entries: readonly PostedEntry[], options: PostOptions): Promise<EntryState[]> {
+    const { firstAttemptBatch, after, isAsync = false, transferMillis, signal } = options;
+    const body = encodeEntriesBody(entries, { first_attempt_batch: firstAttemptBatch, after });
     const timeoutMillis = transferMillis + (isAsync ? 0 : FINALITY_TIMEOUT_MILLIS) + (after ? PREDECESSOR_TIMEOUT_MILLIS : 0);
-    const answer = await this.#fetchReport<{ entries?: EntryState[] }>('/v1/entries', signal, { method: 'POST', body, isAsync }, timeoutMillis);
+    const request = { method: 'POST', body, isAsync } as const;
+    const answer = await this.#fetchReport<{ entries?: EntryState[] }>('/v1/entries', signal, request, timeoutMillis);
     requireAnswer('entries.length', answer.entries?.length, entries.length);
     entries.forEach(({ key }, index) => {
       const state = answer.entries?.[index];
       requireAnswer(`entries[${index}].key`, state?.key, key);
       if (!isAsync && (state?.status !== 'final' || typeof state.sequence !== 'number')) {
-        throw new InvalidAnswerError(`key=${key} has status=${state?.status}, expected final with a sequence; the gateway may be of an earlier release`);
+        throw new InvalidAnswerError(
+          `key=${key} has status=${state?.status}, expected final with a sequence; the gateway may be of an earlier release`);
       }
     });
     return answer.entries ?? [];
@@ -209,7 +215,9 @@ export class Gateway {
     return session.readResponse(path, { ...request, token: this.#token, maxResponseSize: MAX_ENTRIES_RESPONSE_SIZE }, timeoutMillis);
   }
 
-  async #fetchReport<T>(path: string, signal?: AbortSignal, request: ApiRequest = {}, timeoutMillis = this.#pool.computeRequestTimeout()): Promise<T> {
+  async #fetchReport<T>(
+    path: string, signal?: AbortSignal, request: ApiRequest = {}, timeoutMillis = this.#pool.computeRequestTimeout(),
+  ): Promise<T> {
     return parseAnswer(new TextDecoder().decode(await this.#readResponse(path, signal, request, timeoutMillis)));
   }
 

@@ -5,6 +5,7 @@ export const MAX_RESPONSE_SIZE = 64 << 10;
 
 export interface ApiRequest {
   readonly method?: 'GET' | 'PUT' | 'POST';
+  /** A Uint8Array holds JSON that is already encoded. */
   readonly body?: object;
   readonly token?: string;
   readonly maxResponseSize?: number;
@@ -118,7 +119,8 @@ export class RemoteNode {
       prefer: isAsync ? 'respond-async' : 'omit-seals', ...(authorization && { authorization }), ...(body && { 'content-type': 'application/json' }),
       ...((closesConnection || (token && this.#isTokenCallRefused)) && { connection: 'close' }),
     };
-    const response = await fetch(this.url + path, { method, headers, body: body ? JSON.stringify(body) : null, redirect: 'manual', signal });
+    const encodedBody = body instanceof Uint8Array ? body as Uint8Array<ArrayBuffer> : body && JSON.stringify(body);
+    const response = await fetch(this.url + path, { method, headers, body: encodedBody ?? null, redirect: 'manual', signal });
     if (token) this.#isTokenCallRefused = response.status === 503;
     if (response.status === 200 || (isAsync && response.status === 202)) return response;
     const { type, detail } = parseUnverified(await readLimited(response, MAX_RESPONSE_SIZE, signal).catch(() => new Uint8Array()));

@@ -1,5 +1,7 @@
 import { InvalidAnswerError, ProblemError } from './errors.js';
-import { type FinalEntry, type Gateway, type GatewayStatus, isPermanentFailure, MAX_POST_TIMEOUT_MILLIS, type PostedEntry } from './gateway.js';
+import {
+  type FinalEntry, type Gateway, type GatewayStatus, isPermanentFailure, MAX_POST_TIMEOUT_MILLIS, type PostedEntry,
+} from './gateway.js';
 import { Deadline, sleepFor } from './node.js';
 import { MIN_RETRY_DELAY_MILLIS } from './watch.js';
 
@@ -174,7 +176,8 @@ export class Producer {
       try {
         await this.#sendRequests((await this.#selectGateway()).gateway);
       } catch (error) {
-        if (error instanceof ProblemError && OVERLOAD_CODES.includes(error.code)) this.#inFlightLimit = Math.max(1, this.#inFlightLimit >> 1);
+        const isOverloaded = error instanceof ProblemError && OVERLOAD_CODES.includes(error.code);
+        if (isOverloaded) this.#inFlightLimit = Math.max(1, this.#inFlightLimit >> 1);
         await this.#waitBeforeRetry(error);
       }
     }
@@ -194,7 +197,8 @@ export class Producer {
   async #selectGateway(): Promise<{ gateway: Gateway; status: GatewayStatus }> {
     const selection = new Deadline(this.#lifetime.signal);
     try {
-      return await Promise.any(this.#gateways.map(async (gateway) => ({ gateway, status: await this.#checkGateway(gateway, selection.signal) })));
+      const checks = this.#gateways.map(async (gateway) => ({ gateway, status: await this.#checkGateway(gateway, selection.signal) }));
+      return await Promise.any(checks);
     } catch (error) {
       const { errors } = error as AggregateError;
       throw errors.every(isPermanentFailure) ? errors[0] : new AggregateError(errors, `no gateway is ready: ${errors.join('; ')}`);
