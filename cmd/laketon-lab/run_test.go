@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/wan"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/slowtest"
 )
 
@@ -170,10 +171,7 @@ func TestRunDelaysAndDropsRealPackets(t *testing.T) {
 
 func requireDelayedRound(t *testing.T, parameters string, minWaitMillis float64) {
 	path := writeScenario(t, `{"members": 4, "duration": "8s", "parameters": `+parameters+`, "network": {"round_trips": ["40ms", "40ms", "40ms"], "loss_share": 0.01, "burst_share": 0.005}}`)
-	probe := []string{"sh", "-c", "command -v nsenter && ip tuntap add mode tun && ip link add type veth"}
-	if err := wan.RunInPrivateNetwork(t.Context(), probe, io.Discard, t.Output()); err != nil {
-		t.Skipf("this machine allows no network namespace with a tunnel: %v", err)
-	}
+	requireNamespaces(t)
 	directory, err := runScenario(t, path)
 	require.NoError(t, err)
 	report, err := check.CheckDirectories(directory)
@@ -188,4 +186,37 @@ func requireDelayedRound(t *testing.T, parameters string, minWaitMillis float64)
 	require.Positive(t, report.Figures.MemberTime.VoteLogSync.P50)
 	require.Equal(t, 1, report.Figures.MachineTime.MachineCount)
 	require.FileExists(t, filepath.Join(directory, chartFileName))
+}
+
+func requireNamespaces(t *testing.T) {
+	probe := []string{"sh", "-c", "command -v nsenter && ip tuntap add mode tun && ip link add type veth"}
+	if err := wan.RunInPrivateNetwork(t.Context(), probe, io.Discard, t.Output()); err != nil {
+		t.Skipf("this machine allows no network namespace with a tunnel: %v", err)
+	}
+}
+
+func TestRunAppliesStallRebootAndBrokenRoute(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	path := writeScenario(t, `{"members": 7, "duration": "22s", "faults": [
+		{"at": "1s", "action": "reboot", "target": [0], "duration": "1s"},
+		{"at": "15s", "action": "stall", "target": [1], "mean_interval": "10ms", "min_stall": "1s", "max_stall": "1s", "duration": "2s"},
+		{"at": "18s", "action": "broken_route", "sides": [[2], "all"], "duration": "2s"}]}`)
+	requireNamespaces(t)
+	directory, err := runScenario(t, path)
+	require.NoError(t, err)
+	recorded, err := history.Load(directory)
+	require.NoError(t, err)
+	for index := range recorded.Records {
+		if run := recorded.Records[index].Run; run != nil {
+			for _, id := range []protocol.MemberID{1, 2} {
+				limit := history.Expectation{From: history.Duration(14 * time.Second), MaxWait: history.Duration(time.Second)}
+				limit.Members = []protocol.MemberID{id}
+				run.Expectations = append(run.Expectations, limit)
+			}
+		}
+	}
+	report, err := check.CheckHistory(recorded)
+	require.NoError(t, err)
+	require.Equal(t, []string{"max_wait", "max_wait"}, report.ListViolations(), "both victims wait, and stay in the figures")
+	require.Equal(t, 1, report.Figures.TimeToVote.SampleCount+report.Figures.TimeToVote.UnfinishedCount)
 }

@@ -57,7 +57,8 @@ Times are in milliseconds.`,
 			variants = append(variants, append(listChangedFlags(command, append(ownFlags, "format-version", "round-lead")...), "--lab", *baseline, "--format-version=1"))
 		}
 		output, failureCount := command.OutOrStdout(), 0
-		_, _ = fmt.Fprintf(output, tableRowFormat, "scenario/binary/run", "p50", "p99", "floor", "worst", "max", "gap", "served%", "batch%", "error", "time", "seal", "CPU%", "MB", "failed")
+		_, _ = fmt.Fprintf(output, tableRowFormat, "scenario/binary/run",
+			"p50", "p99", "floor", "worst", "max", "gap", "served%", "batch%", "error", "time", "seal", "CPU%", "MB", "failed")
 		for _, path := range paths {
 			for runIndex := range *repeatCount * len(variants) {
 				binaryIndex := runIndex % len(variants)
@@ -109,7 +110,9 @@ func runChild(ctx context.Context, directory string, arguments []string) (report
 
 func formatTableRow(name string, f *check.Figures, failures []string) string {
 	cells := []any{name}
-	for _, millis := range []float64{f.WaitP50Millis, f.WaitP99Millis, f.Floor.P99Millis, f.WorstMemberP99Millis, f.WaitMaxMillis, f.LongestGapMillis} {
+	for _, millis := range []float64{
+		f.WaitP50Millis, f.WaitP99Millis, f.Floor.P99Millis, f.WorstMemberP99Millis, f.WaitMaxMillis, f.LongestGapMillis,
+	} {
 		cells = append(cells, fmt.Sprintf("%.0f", millis))
 	}
 	return fmt.Sprintf(tableRowFormat, append(cells, fmt.Sprintf("%.3f", 100*f.ServedShare), fmt.Sprintf("%.3f", 100*f.BatchShare), fmt.Sprintf("%.0f", f.TimeErrorMaxMillis),

@@ -124,7 +124,9 @@ func (samples machineSamples) computePercentages(window span) corePercentages {
 		}
 	}
 	scale := 100 / float64(max(user+kernel+ioWait+idle+steal, 1))
-	return corePercentages{scale * float64(user), scale * float64(kernel), scale * float64(ioWait), scale * float64(idle), scale * float64(steal)}
+	return corePercentages{
+		scale * float64(user), scale * float64(kernel), scale * float64(ioWait), scale * float64(idle), scale * float64(steal),
+	}
 }
 
 func (c *meter) computeMachineTime() MachineTime {
@@ -171,6 +173,7 @@ func (t *MachineTime) formatLines() []string {
 	if t.MachineCount == 0 {
 		return nil
 	}
-	return []string{formatLine("machine time", "%% of the cores, half/90%%/all of %d machines: user %s, kernel %s, I/O wait %s, idle %s, steal %s",
+	return []string{formatLine("machine time",
+		"%% of the cores, half/90%%/all of %d machines: user %s, kernel %s, I/O wait %s, idle %s, steal %s",
 		t.MachineCount, t.User, t.Kernel, t.IOWait, t.Idle, t.Steal)}
 }

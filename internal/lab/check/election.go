@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -51,6 +52,7 @@ func (c *electionChecker) listTimelySpans(member protocol.MemberID) spans {
 		}
 	}
 	faults := uniteSpans(c.listIncapacities(member), c.listClockErrors(member, c.period/5), c.listAbsences(member), c.faults.partitioned, c.viable.invertSpans())
+	faults = uniteSpans(faults, c.faults.listFaults(member, history.FaultBrokenRoute))
 	for index := range faults {
 		faults[index].end = faults[index].end.Add(settleDuration)
 	}

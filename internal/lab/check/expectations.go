@@ -28,7 +28,8 @@ func (c *meter) checkExpectation(expectation *history.Expectation) []*Result {
 	}
 	e.checkWaits()
 	e.checkCompanions()
-	e.checkCatchUp()
+	e.checkRecoveries("max_catch_up", e.MaxCatchUp, "had no current certificate", e.listCatchUps)
+	e.checkRecoveries("max_time_to_vote", e.MaxTimeToVote, "sent no vote", e.listRejoins)
 	e.checkReasons()
 	e.checkRequests()
 	e.checkAccusedCount()
@@ -95,15 +96,19 @@ func (e *expectationCheck) checkWaits() {
 	}
 }
 
-func (e *expectationCheck) checkCatchUp() {
-	if e.MaxCatchUp == 0 {
+// checkRecoveries judges an interrupted case only if it has already exceeded limit.
+func (e *expectationCheck) checkRecoveries(
+	name string, limit history.Duration, symptom string, listCases func(span, []protocol.MemberID) []catchUp,
+) {
+	if limit == 0 {
 		return
 	}
-	result := e.addResult("max_catch_up", e.MaxCatchUp)
+	result := e.addResult(name, limit)
 	var longest time.Duration
-	for _, entry := range e.listCatchUps(e.window, e.members) {
-		if isTimely := entry.duration <= time.Duration(e.MaxCatchUp); !isTimely || !entry.isInterrupted {
-			result.judgeCase(isTimely, "member=%d had no current certificate for %s after the heal at %s", entry.member, entry.duration, e.formatInstant(entry.healedAt))
+	for _, entry := range listCases(e.window, e.members) {
+		if isTimely := entry.duration <= time.Duration(limit); !isTimely || !entry.isInterrupted {
+			result.judgeCase(isTimely, "member=%d %s for %s after the heal at %s",
+				entry.member, symptom, entry.duration, e.formatInstant(entry.healedAt))
 			longest = max(longest, entry.duration)
 			result.Note = fmt.Sprintf("at most %s in %d cases", longest, result.CaseCount)
 		}

@@ -21,6 +21,7 @@ type Figures struct {
 	Phases      Phases      `json:"phases"`
 	MemberTime  MemberTime  `json:"member_time"`
 	MachineTime MachineTime `json:"machine_time"`
+	TimeToVote  Rejoins     `json:"time_to_vote"`
 	// ReceiptShare is the share of the time and stamp requests that got a receipt.
 	ReceiptShare float64 `json:"receipt_share"`
 	// FramesPerSlot counts both directions. The spreads are over honest members.
@@ -91,6 +92,7 @@ func (c *meter) computeFigures() Figures {
 	figures.Entries = c.computeEntryFigures(window, members)
 	figures.Floor, figures.Phases = c.computeFloor(window, members, &figures.Waits), c.computePhases(c.batchSteps)
 	figures.MemberTime, figures.MachineTime = c.computeMemberTime(), c.computeMachineTime()
+	figures.TimeToVote = c.summarizeRejoins(window, members)
 	sums := c.sumTallies(window, receiptKinds...)
 	figures.ReceiptShare = computeShare(sums[history.OutcomeOK].CountSamples(), sums.countRequests())
 	figures.SentFrames = c.computeFrameRates(func(frames *history.Frames) map[string]uint64 { return frames.Sent })
@@ -194,6 +196,7 @@ func (f *Figures) formatLines() []string {
 	if f.CatchUpCount > 0 {
 		lines = append(lines, formatLine("catch-up", "at most %.1f ms after %d heals of a member", f.CatchUpMaxMillis, f.CatchUpCount))
 	}
+	lines = append(lines, f.TimeToVote.formatLines()...)
 	if f.AccusedCount > 0 {
 		lines = append(lines, formatLine("evidence", "%d members accused; last proof %.1f ms after the heal or conflict", f.AccusedCount, f.ProofDelayMaxMillis))
 	}

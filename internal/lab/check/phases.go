@@ -19,7 +19,8 @@ const StepClient = "client"
 // maxStragglerCount limits the list of the members that were most often last.
 const maxStragglerCount = 5
 
-// Phases says when the honest members ended each step of a batch. A step belongs to its batch, so the phases of consecutive batches may overlap.
+// Phases says when the honest members ended each step of a batch.
+// A step belongs to its batch, so the phases of consecutive batches may overlap.
 type Phases struct {
 	// BatchCount batches are in the run. RetriedBatchCount of them took several rounds, of which the last counts.
 	BatchCount        int `json:"batch_count"`
@@ -177,6 +178,7 @@ const (
 
 var delayingFaults = []history.FaultKind{
 	history.FaultCPULimit, history.FaultSlowDisk, history.FaultLinkDelay, history.FaultBandwidthLimit, history.FaultBlockedUDP,
+	history.FaultBrokenRoute,
 }
 
 // explainLastEnd returns the first cause that applies to the last of ends. It compares that member with the median of its site.

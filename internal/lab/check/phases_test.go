@@ -82,14 +82,17 @@ func TestTimeIsDividedAmongActivities(t *testing.T) {
 	f.addRecord(getInstant(5), history.Record{Activity: &history.Activity{
 		Member: 1, Start: getInstant(0), UserMicros: 200_000, KernelMicros: 50_000, RunQueueMicros: 300_000,
 	}})
-	f.addRecord(getInstant(25), history.Record{SyncTime: &history.SyncTime{Member: 1, BatchCount: 40, VoteLogMicros: 400_000, ArchiveMicros: 80_000}})
+	f.addRecord(getInstant(25), history.Record{SyncTime: &history.SyncTime{
+		Member: 1, BatchCount: 40, VoteLogMicros: 400_000, ArchiveMicros: 80_000,
+	}})
 	f.addStall(1, 20, 20.75)
 	f.addMachine(0, history.Machine{UserMillis: 400, KernelMillis: 200, IdleMillis: 3400})
 	f.addMachine(1, history.Machine{UserMillis: 400, IOWaitMillis: 400, IdleMillis: 1200, StealMillis: 2000})
 	report := f.checkHistory()
 	member := report.Figures.MemberTime
 	assert.Equal(t, []float64{20, 5, 30, 10, 2, 15.625, 419.375}, []float64{
-		member.User.Max, member.Kernel.Max, member.RunQueue.Max, member.VoteLogSync.Max, member.ArchiveSync.Max, member.Stalled.Max, member.Waiting.Max,
+		member.User.Max, member.Kernel.Max, member.RunQueue.Max, member.VoteLogSync.Max, member.ArchiveSync.Max,
+		member.Stalled.Max, member.Waiting.Max,
 	})
 	assert.Contains(t, report.FormatText(), "2 machines: user 10/10/10, kernel 0/5/5, I/O wait 0/10/10, idle 30/85/85, steal 0/50/50")
 }

@@ -81,7 +81,9 @@ func (c *sealChecker) checkTimelySeals(result *Result) {
 			lateCount++
 			continue
 		}
-		if uniteSpans(c.listExclusions(answer.Member), c.faults.listFaults(answer.Member, linkFaults...), c.faults.partitioned).overlaps(span{answer.Start, recording.firstSeen.Add(faultDelay)}) {
+		faults := uniteSpans(c.listExclusions(answer.Member), c.faults.partitioned,
+			c.faults.listFaults(answer.Member, linkFaults...), c.faults.listFaults(answer.Member, history.FaultBrokenRoute))
+		if faults.overlaps(span{answer.Start, recording.firstSeen.Add(faultDelay)}) {
 			excusedCount++
 			continue
 		}

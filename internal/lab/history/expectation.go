@@ -38,6 +38,8 @@ type Expectation struct {
 	// MaxCatchUp limits the time from each heal, restart or resumption in the window until each
 	// member that it made available delivers a certificate of that slot or a later one.
 	MaxCatchUp Duration `json:"max_catch_up,omitempty"`
+	// MaxTimeToVote limits the time from each start of a stopped member in the window until it sends a new vote.
+	MaxTimeToVote Duration `json:"max_time_to_vote,omitempty"`
 	// MaxRecoveryPairCount limits the pairs that are left out between the end of an outage and the member's next current certificate.
 	MaxRecoveryPairCount *int `json:"max_recovery_pairs,omitempty"`
 	// These limit the p99 wait of each site, of each member, and of the slots in which no Byzantine coordinator had a part.

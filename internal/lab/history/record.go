@@ -122,6 +122,9 @@ const (
 	FaultBandwidthLimit FaultKind = "bandwidth_limit"
 )
 
+// FaultBrokenRoute separates a member from some of its peers. It excuses only the loss of its ticket or seal.
+const FaultBrokenRoute FaultKind = "broken_route"
+
 // FaultBlockedUDP leaves a member only its TCP links. It excuses nothing.
 const FaultBlockedUDP FaultKind = "blocked_udp"
 

@@ -128,7 +128,7 @@ func (s *supervisor) stopGateway(fault *scenario.Occurrence) error {
 	stopProcess(&s.gatewayProcess, 0)
 	name := config.NewGatewayConfig().DataDirectory
 	switch directory := filepath.Join(s.getDirectory(), name); fault.Action {
-	case scenario.ActionPowerLoss:
+	case scenario.ActionPowerLoss, scenario.ActionReboot:
 		return member.TearUnsyncedAppends(s.getDirectory())
 	case scenario.ActionEmptyDisk, scenario.ActionGatewayEmptyDisk:
 		return os.RemoveAll(directory)

@@ -67,7 +67,8 @@ func (network *routedNetwork) findHost(id protocol.MemberID, isSecondProcess boo
 	return int(id)
 }
 
-// applyFaults leaves one-way partitions to the members, because their links must stay up. Of the faults, the probes get only a slow network.
+// applyFaults leaves one-way partitions to the members, because their links must stay up.
+// Of the faults, the probes get only a slow network.
 func (network *routedNetwork) applyFaults(faults []*scenario.Occurrence) error {
 	var healthy wan.Access
 	for _, fault := range faults {
@@ -97,5 +98,28 @@ func (network *routedNetwork) applyFaults(faults []*scenario.Occurrence) error {
 			access.Side = ownSide
 		}
 	}
+	for _, fault := range faults {
+		if fault.Action == scenario.ActionBrokenRoute {
+			network.breakRoutes(states, fault)
+		}
+	}
 	return network.SetAccess(states)
+}
+
+func (network *routedNetwork) breakRoutes(states []wan.Access, fault *scenario.Occurrence) {
+	var sides []int
+	for _, id := range network.hostMembers {
+		sides = append(sides, fault.FindSide(id))
+	}
+	for source, sourceSide := range sides {
+		for destination, destinationSide := range sides {
+			if sourceSide == destinationSide || min(sourceSide, destinationSide) == 0 {
+				continue
+			}
+			if states[source].BrokenRoutes == nil {
+				states[source].BrokenRoutes = make([]bool, len(states))
+			}
+			states[source].BrokenRoutes[destination] = true
+		}
+	}
 }

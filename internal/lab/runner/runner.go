@@ -132,7 +132,7 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 		stopProcess(&s.process, terminationTimeout)
 		stopProcess(&s.secondProcess, terminationTimeout)
 		stopProcess(&s.signerProcess, terminationTimeout)
-		return nil
+		return s.releaseSockets()
 	})
 	if err := errors.Join(err, r.history.Close(), r.packOutput()); err != nil {
 		return err
@@ -313,7 +313,9 @@ func (r *runner) startMembers(ctx context.Context, active []*scenario.Occurrence
 		return err
 	}
 	r.runOnAll(func(s *supervisor) error {
-		s.faults = slices.DeleteFunc(slices.Clone(r.active), func(fault *scenario.Occurrence) bool { return !fault.HasMember(s.entry.ID) })
+		s.faults = slices.DeleteFunc(slices.Clone(r.active), func(fault *scenario.Occurrence) bool {
+			return !fault.HasMember(s.entry.ID) && fault.FindSide(s.entry.ID) == 0
+		})
 		return s.reconcileProcesses()
 	})
 	return context.Cause(ctx)

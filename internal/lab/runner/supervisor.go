@@ -55,6 +55,8 @@ type supervisor struct {
 	isUpgradePending bool
 	// schedules holds the functions that end the CPU limit and the stalls in force.
 	schedules []func()
+	// silencedSockets holds the functions that close the sockets of the processes that a reboot has killed.
+	silencedSockets []func() error
 	// recorded holds what the history says about the member.
 	recorded map[history.FaultKind]bool
 }
@@ -96,6 +98,9 @@ func (s *supervisor) reconcileProcesses() (err error) {
 	}
 	if s.process == nil && !s.hasFault(scenario.Action.IsStopping) {
 		s.hasFailedWrite = false
+		if err := s.releaseSockets(); err != nil {
+			return err
+		}
 		if s.process, err = s.runner.startProcess(s.index, s.buildCommand(false)); err != nil {
 			return err
 		}
@@ -103,6 +108,7 @@ func (s *supervisor) reconcileProcesses() (err error) {
 	s.hasFailedWrite = s.hasFailedWrite || s.hasAction(scenario.ActionFailingFsync, scenario.ActionFullDisk)
 	s.recordState(history.FaultImpaired, s.hasFailedWrite || s.hasAction(scenario.ActionBlockedDisk))
 	s.recordState(history.FaultDown, s.process == nil)
+	s.recordState(history.FaultBrokenRoute, s.hasAction(scenario.ActionBrokenRoute))
 	s.recordState(history.FaultPaused, s.hasAction(scenario.ActionPause))
 	if !s.hasAction(scenario.ActionSecondProcess) {
 		stopProcess(&s.secondProcess, 0)
@@ -133,6 +139,12 @@ func stopProcess(process **child, timeout time.Duration) {
 
 func (s *supervisor) beginFault(fault *scenario.Occurrence) (err error) {
 	s.faults = append(s.faults, fault)
+	if fault.Action == scenario.ActionReboot {
+		s.recordState(history.FaultDown, true)
+		if err := s.silenceMachine(); err != nil {
+			return err
+		}
+	}
 	if err := s.stopGateway(fault); err != nil {
 		return err
 	}
@@ -170,8 +182,11 @@ func (s *supervisor) copyDirectory(target string) error { return replaceTree(s.g
 
 // damageDisk applies the fault to the files of the stopped member.
 func (s *supervisor) damageDisk(fault *scenario.Occurrence) (err error) {
-	if fault.Action == scenario.ActionPowerLoss {
+	switch fault.Action {
+	case scenario.ActionPowerLoss:
 		return member.DropUnsyncedWrites(s.entry.DataDirectory)
+	case scenario.ActionReboot:
+		return errors.Join(member.DropUnsyncedWrites(s.entry.DataDirectory), s.removeMarker())
 	}
 	names := []string{config.DataDirectoryName}
 	if fault.HasBothVoteLogs {

@@ -115,13 +115,14 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 		r.active = slices.DeleteFunc(r.active, func(other *scenario.Occurrence) bool { return other == fault })
 	}
 	r.recordOccurrence(0, fault, isBegin)
-	if isAppliedByMember(fault) || r.HasRouter && (fault.NeedsRouter() || fault.Action == scenario.ActionSlowNetwork) {
+	isRouteFault := fault.Action == scenario.ActionBrokenRoute
+	if r.isAppliedByMember(fault) || r.HasRouter && (fault.NeedsRouter() || fault.Action == scenario.ActionSlowNetwork || isRouteFault) {
 		if err := r.publishFaults(); err != nil {
 			return err
 		}
 	}
 	for _, s := range r.supervisors {
-		if !fault.Action.IsDroppingPackets() && !fault.HasMember(s.entry.ID) {
+		if !fault.Action.IsDroppingPackets() && !fault.HasMember(s.entry.ID) || isRouteFault && fault.FindSide(s.entry.ID) == 0 {
 			continue
 		}
 		s.queueOperation(func() (err error) {
@@ -130,7 +131,7 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 			} else {
 				err = s.endFault(fault)
 			}
-			if isAppliedByMember(fault) {
+			if r.isAppliedByMember(fault) {
 				s.process.sendSignal(member.ReloadSignal)
 				s.secondProcess.sendSignal(member.ReloadSignal)
 				s.signerProcess.sendSignal(member.ReloadSignal)
@@ -141,7 +142,10 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 	return nil
 }
 
-func isAppliedByMember(fault *scenario.Occurrence) bool {
+func (r *runner) isAppliedByMember(fault *scenario.Occurrence) bool {
+	if fault.Action == scenario.ActionBrokenRoute {
+		return !r.HasRouter
+	}
 	return fault.Action.IsInProcess() || fault.Action.IsDroppingPackets()
 }
 
@@ -167,8 +171,13 @@ func (r *runner) publishFaults() error {
 		return err
 	}
 	for _, fault := range r.active {
-		if isAppliedByMember(fault) {
-			settings.Faults = append(settings.Faults, *fault)
+		if r.isAppliedByMember(fault) {
+			published := *fault
+			// To a member's socket filters the two are the same, and a member of an earlier release knows only partitions.
+			if published.Action == scenario.ActionBrokenRoute {
+				published.Action = scenario.ActionPartition
+			}
+			settings.Faults = append(settings.Faults, published)
 		}
 	}
 	content, err := json.Marshal(settings)

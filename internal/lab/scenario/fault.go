@@ -25,6 +25,8 @@ const (
 	ActionPowerLoss     Action = "power_loss"
 	ActionSecondProcess Action = "second_process"
 	ActionCPULimit      Action = "cpu_limit"
+	// ActionReboot is a power loss of the whole machine, which also loses the restart marker and resets no connection.
+	ActionReboot Action = "reboot"
 	// ActionUpgrade restarts a member that has run the previous release until then.
 	ActionUpgrade Action = "upgrade"
 )
@@ -58,6 +60,8 @@ const (
 const (
 	ActionPartition  Action = "partition"
 	ActionBlockedUDP Action = "blocked_udp"
+	// ActionBrokenRoute drops the packets between its sides. Unlike partitions, several may overlap, and none is an outage.
+	ActionBrokenRoute Action = "broken_route"
 )
 
 // The actions that only a router applies.
@@ -94,6 +98,8 @@ var actionKeys = map[Action][]string{
 	ActionPause:            {"target", "external"},
 	ActionStall:            {"target", "mean_interval", "min_stall", "max_stall", "tail_index"},
 	ActionRestart:          {"target"},
+	ActionReboot:           {"target"},
+	ActionBrokenRoute:      {"sides"},
 	ActionEmptyDisk:        {"target", "both_vote_logs"},
 	ActionOldDisk:          {"target", "both_vote_logs", "backup_at"},
 	ActionPowerLoss:        {"target", "external"},
@@ -125,12 +131,20 @@ func (action Action) IsSignerFault() bool {
 
 // IsStopping reports whether action ends its members' processes, which start again when the fault ends.
 func (action Action) IsStopping() bool {
-	return slices.Contains([]Action{ActionKill, ActionRestart, ActionUpgrade, ActionEmptyDisk, ActionOldDisk, ActionPowerLoss}, action)
+	return action.IsLosingUnsyncedWrites() ||
+		slices.Contains([]Action{ActionKill, ActionRestart, ActionUpgrade, ActionEmptyDisk, ActionOldDisk}, action)
 }
+
+// IsLosingUnsyncedWrites reports whether action cuts the power of its members' disks.
+func (action Action) IsLosingUnsyncedWrites() bool {
+	return action == ActionPowerLoss || action == ActionReboot
+}
+
+func (action Action) hasSides() bool { return action == ActionPartition || action == ActionBrokenRoute }
 
 // IsDroppingPackets reports whether action is applied by a router if there is one, and otherwise by socket filters.
 func (action Action) IsDroppingPackets() bool {
-	return action == ActionPartition || action == ActionBlockedUDP
+	return action.hasSides() || action == ActionBlockedUDP
 }
 
 // IsInProcess reports whether only the member's own process can apply action.
@@ -206,7 +220,7 @@ type Fault struct {
 // Occurrence is one application of a fault to definite members.
 type Occurrence struct {
 	Effect
-	// Members is in ascending order. It is nil for a partition, and for a Role until Begin.
+	// Members is in ascending order. It is nil for an action with Sides, and for a Role until Begin.
 	Members []protocol.MemberID `json:"members,omitempty"`
 	// Role is TargetCoordinator, TargetLeader or empty.
 	Role  string                `json:"role,omitempty"`
@@ -260,7 +274,7 @@ func (fault *Fault) validateKeys() error {
 	switch {
 	case fault.Action == ActionStall:
 		return fault.validateParameters()
-	case fault.Action == ActionPartition && len(fault.Sides) < 2:
+	case fault.Action.hasSides() && len(fault.Sides) < 2:
 		return fmt.Errorf("sides has %d entries, expected at least 2", len(fault.Sides))
 	case fault.Action.IsMemberChange() && fault.Duration != 0:
 		return fmt.Errorf("action %s does not use duration", fault.Action)
@@ -382,7 +396,7 @@ func (b *planBuilder) expandFault(fault Fault) ([]Occurrence, error) {
 func (r *resolver) resolveFault(fault Fault) (occurrence Occurrence, err error) {
 	occurrence.Effect = fault.Effect
 	switch {
-	case fault.Action == ActionPartition:
+	case fault.Action.hasSides():
 		occurrence.Sides, err = r.resolveSides(fault.Sides)
 	case fault.Action == ActionSetParameters || fault.Action == ActionSlowNetwork:
 	case isRole(fault.Target.Group) && (fault.Action.IsMemberChange() || fault.Action == ActionUpgrade || fault.Action == ActionStall):

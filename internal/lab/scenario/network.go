@@ -99,12 +99,19 @@ func (plan *Plan) NeedsRouter() bool {
 	hasStandby := slices.ContainsFunc(plan.Occurrences, func(fault Occurrence) bool {
 		return fault.Action == ActionSecondProcess && slices.ContainsFunc(plan.SignerMembers, fault.MayAffectMember)
 	})
-	return hasStandby || plan.partitionsGateways() || plan.NeedsPacketModel() || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
+	// A reboot needs CAP_NET_ADMIN, which every user has in the router's namespaces.
+	return hasStandby || plan.hasAction(ActionReboot) || plan.partitionsGateways() || plan.NeedsPacketModel() ||
+		slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
 }
 
-// NeedsPacketModel reports whether that router must delay packets or drop them at random, as a [wan.Model] does.
+func (plan *Plan) hasAction(action Action) bool {
+	return slices.ContainsFunc(plan.Occurrences, func(fault Occurrence) bool { return fault.Action == action })
+}
+
+// NeedsPacketModel reports whether that router must delay packets, or drop them at random or by route, as a [wan.Model] does.
 func (plan *Plan) NeedsPacketModel() bool {
-	return len(plan.Routes) > 0 || plan.Bursts.Share > 0 || slices.ContainsFunc(plan.Occurrences, Occurrence.isDelayingPackets)
+	return len(plan.Routes) > 0 || plan.Bursts.Share > 0 || plan.hasAction(ActionBrokenRoute) ||
+		slices.ContainsFunc(plan.Occurrences, Occurrence.isDelayingPackets)
 }
 
 // FindWorstPath returns the longest round trip and the highest loss between two members.

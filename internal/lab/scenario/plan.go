@@ -209,7 +209,7 @@ func (b *planBuilder) resolveDisks() (err error) {
 		for _, occurrence := range plan.Occurrences {
 			if !occurrence.IsExternal && occurrence.MayAffectMember(id) {
 				isFaulty = isFaulty || occurrence.Action.IsDiskFault()
-				isVolatile = isVolatile || occurrence.Action == ActionPowerLoss || occurrence.Action == ActionSignerPowerLoss
+				isVolatile = isVolatile || occurrence.Action.IsLosingUnsyncedWrites() || occurrence.Action == ActionSignerPowerLoss
 			}
 		}
 		if isFaulty || isVolatile {
@@ -230,7 +230,7 @@ func (b *planBuilder) resolveSigners() (err error) {
 		}
 	}
 	// These actions edit the files beside a node's keys, or end a signer's process.
-	localActions := []Action{ActionRotateKeys, ActionUpgrade, ActionFailingFsync, ActionFullDisk}
+	localActions := []Action{ActionRotateKeys, ActionUpgrade, ActionReboot, ActionFailingFsync, ActionFullDisk}
 	for _, id := range b.groups[GroupAll] {
 		hasSigner := slices.Contains(plan.SignerMembers, id)
 		if hasSigner && (plan.HostCount > 0 || slices.Contains(plan.Liars, id)) {

@@ -56,6 +56,8 @@ func (bursts Bursts) isLinkDown(link int, instant time.Time) bool {
 type Access struct {
 	// Side is the host's side of a partition. Hosts on different sides exchange nothing, and side 0 reaches all.
 	Side int
+	// BrokenRoutes, unless it is nil, says for each destination whether the packets to it are dropped.
+	BrokenRoutes []bool
 	// IsUDPBlocked drops the datagrams to and from the host.
 	IsUDPBlocked bool
 	// Delay is added to each packet that the host sends.
@@ -110,6 +112,9 @@ func (model *Model) schedulePacket(header packetHeader, now time.Time) (arrival 
 	access, random := *model.access.Load(), model.generators[header.source]
 	from, to, path := access[header.source], access[header.destination], model.paths[header.source][header.destination]
 	if from.Side != to.Side && min(from.Side, to.Side) > 0 || header.isUDP && (from.IsUDPBlocked || to.IsUDPBlocked) {
+		return now, false
+	}
+	if from.BrokenRoutes != nil && from.BrokenRoutes[header.destination] {
 		return now, false
 	}
 	if now, isDelivered = model.crossLink(getUplink(header.source), from, header.byteCount, now); !isDelivered || random.Float64() < path.LossShare {

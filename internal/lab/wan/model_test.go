@@ -107,3 +107,12 @@ func TestConcurrentSourcesShareALimitedDownlink(t *testing.T) {
 	sources.Wait()
 	require.EqualValues(t, 21, deliveredCount.Load())
 }
+
+func TestBrokenRouteDropsOnlyItsPackets(t *testing.T) {
+	model := NewModel([][]Path{make([]Path, 3), make([]Path, 3), make([]Path, 3)}, Bursts{}, 1)
+	model.setAccess([]Access{{BrokenRoutes: []bool{false, true, false}}, {}, {}})
+	for route, expected := range map[[2]int]bool{{0, 1}: false, {0, 2}: true, {2, 1}: true} {
+		_, isDelivered := model.schedulePacket(packetHeader{source: route[0], destination: route[1]}, testStart)
+		require.Equal(t, expected, isDelivered, "route=%v", route)
+	}
+}

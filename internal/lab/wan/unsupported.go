@@ -34,3 +34,6 @@ func createNamespace(func() error) (*os.File, error) { return nil, errNeedsLinux
 func openTunnel() (*os.File, error) { return nil, errNeedsLinux }
 
 func raisePriority() int { return 0 }
+
+// SilenceSockets returns an error.
+func SilenceSockets(int, ...int) (func() error, error) { return nil, errNeedsLinux }
