@@ -143,9 +143,11 @@ func (a *application) checkAnswers(lines []document.StreamEntry) {
 func TestProducersKeepEveryAnsweredEntryOnceAndInOrder(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for seed := range 1 + *historyCount {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runCluster(t, clusterOptions{memberCount: 4, seed: seed}, func(c *cluster) { runProducerHistory(c, seed) })
-		})
+		for _, hasLanes := range []bool{false, true} {
+			t.Run(fmt.Sprintf("seed=%d,hasLanes=%t", seed, hasLanes), func(t *testing.T) {
+				runCluster(t, clusterOptions{memberCount: 4, seed: seed, hasLanes: hasLanes}, func(c *cluster) { runProducerHistory(c, seed) })
+			})
+		}
 	}
 }
 
@@ -182,13 +184,17 @@ func runProducerHistory(c *cluster, seed uint64) {
 		func() { restartActive(active.config.DataDirectory, false) },
 		func() { restartActive(c.TempDir(), true) },
 		func() { restartActive(oldDisk, true) },
-		func() { // The standby supersedes a running gateway.
+		func() { // The standby supersedes a running gateway, or on lanes waits for its stop.
 			standby.config.DataDirectory, standby.config.AbandonsEarlierGateways = c.TempDir(), false
 			standby.startGateway()
-			sendUntil("the first gateway has drained", func() bool {
-				status := active.getStatus()
-				return status.State == document.GatewaySuperseded && status.PendingCount == 0 && standby.isReady()
-			})
+			if active.config.HasLanes {
+				sendForPeriods(8)
+			} else {
+				sendUntil("the first gateway has drained", func() bool {
+					status := active.getStatus()
+					return status.State == document.GatewaySuperseded && status.PendingCount == 0 && standby.isReady()
+				})
+			}
 			active.stopGateway()
 			active, standby, oldDisk = standby, active, standby.copyDisk()
 		},

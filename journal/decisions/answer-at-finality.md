@@ -52,7 +52,7 @@ its entries in their first order and at once. A wrong guess pays twice, so it in
 ## Checks
 
 `gateway.ProducersKeepEveryAnsweredEntryOnceAndInOrder` runs two producers against real gateways in simulated time. Each history has a restart, a lost disk, an old disk,
-a takeover, a lost gateway and a restart of one application, while POSTs are reordered and 2% of them or their answers are lost. 100 seeds had no violation.
+a takeover, a lost gateway and a restart of one application, while POSTs are reordered and 2% of them or their answers are lost. 100 seeds had no violation, nor had 50 on lanes.
 
 | Mutation of the Go producer | Failing histories of 4 | `client.ProducerKeepsOrderWithRepeatedKeysAndEmptiedQueues` |
 | --- | --- | --- |
@@ -61,6 +61,7 @@ a takeover, a lost gateway and a restart of one application, while POSTs are reo
 | no search of the requests in flight | 0 | fails |
 
 On real processes, the TypeScript and the Go producer each sent 20,000 entries of 2 kB through a SIGKILL and a removed disk. Another firm's stream had all 40,000 once and in order.
+On lanes the same held for 60,000 each.
 
 ## Speed
 
@@ -91,7 +92,8 @@ Pipelining gains 8 to 15 times. The pipelined clients do not differ beyond the n
 
 ## Open
 
-- No producer has run on lanes. The end of a generation is tested with a model gateway, and with the queue alone.
+- No history ends a lane's generation in a running gateway, as a key rotation does. That is tested with a model gateway, and with the queue alone.
+- The timings are not from lanes.
 - One gateway holds 1,024 waiting requests, so concurrent posters of single entries reach about 1,000 a second. More needs HTTP/2 or a streaming request.
 - A backlog of over 20 s makes a producer upload its unanswered requests again.
 - After its own restart, a producer does not pipeline the requests that a gateway still holds.
