@@ -42,7 +42,8 @@ A pipe gets the bundle as it arrives, so its reader must check the exit status.`
 	addCAFlag(command, &flags.caFile)
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "a stopped node's data `DIR`, which is only read")
 	command.Flags().StringVar(&flags.bundlePath, "bundle", "", "`DIR` with consecutive bundles, or one bundle, to export from")
-	command.Flags().Uint64Var(&flags.request.FromBatch, "from", 0, "first batch `N` (default: the oldest retained, or --to if that is earlier)")
+	command.Flags().Uint64Var(&flags.request.FromBatch, "from", 0,
+		"first batch `N` (default: the oldest retained, or --to if that is earlier)")
 	command.Flags().Uint64Var(&flags.request.ToBatch, "to", 0, "last batch `M` (default: the latest)")
 	command.Flags().StringVar(&flags.instant, "at", "", "export the batch that was the latest at `TIME`, in RFC 3339 with a time zone")
 	command.Flags().Uint64Var(&flags.request.CheckpointBatch, "checkpoint-batch", 0, "link the bundle to batch `N`, whose header hash the auditor has (default: the latest)")
