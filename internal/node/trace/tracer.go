@@ -52,6 +52,8 @@ type event struct {
 	step        explain.Step
 	reason      consensus.Reason
 	certificate *protocol.LeaderCertificate
+	// headerHash is set for a proposal.
+	headerHash protocol.Hash
 }
 
 // Tracer builds an [explain.Trace] of every batch in which the node takes part, and keeps those of late batches on disk.
@@ -68,6 +70,8 @@ type Tracer struct {
 	head  *protocol.LeaderCertificate
 	// open is the trace of the batch after head. It may hold a round of the batch after that.
 	open *explain.Trace
+	// proposalHashes holds, by round of open, the header whose proposal the round records.
+	proposalHashes map[uint64]protocol.Hash
 	// checkedAt is the monotonic time of the latest update.
 	checkedAt time.Duration
 	// resumedAtUnixMillis is the end of the latest pause, or the start of the process. pauseMillis is how long it did not run before.
@@ -80,7 +84,7 @@ type Tracer struct {
 
 // NewTracer reads no file. The caller runs [Tracer.RunUpdates].
 func NewTracer(config Config) *Tracer {
-	tracer := &Tracer{config: config, presence: newPresence(config), store: newStore(config)}
+	tracer := &Tracer{config: config, presence: newPresence(config), store: newStore(config), proposalHashes: make(map[uint64]protocol.Hash)}
 	tracer.resumedAtUnixMillis, tracer.pauseMillis = config.ReadClock().GetUnixMillis(), math.MaxInt64
 	tracer.openBatch(config.Head, nil)
 	return tracer
@@ -112,7 +116,7 @@ func (tracer *Tracer) FollowActions(now consensus.Instant, actions *consensus.Ac
 	}
 	for _, statement := range actions.Statements {
 		if statement.Type == protocol.TypeProposal {
-			tracer.queueEvent(now, event{round: statement.Round, step: explain.StepProposal})
+			tracer.queueEvent(now, event{round: statement.Round, step: explain.StepProposal, headerHash: statement.HeaderHash})
 		}
 	}
 	for _, message := range actions.Votes {
@@ -171,6 +175,9 @@ func (tracer *Tracer) updateTraces(isStopping bool) *explain.Trace {
 		}
 		tracer.applyEvent(now, next)
 	}
+	maps.DeleteFunc(tracer.proposalHashes, func(number uint64, _ protocol.Hash) bool {
+		return !slices.ContainsFunc(tracer.open.Rounds, func(round *explain.Round) bool { return round.Round == number })
+	})
 	tracer.open.PausedMillis += pausedMillis
 
 	verifier := tracer.config.Trust.GetLatestVerifier()
@@ -219,6 +226,11 @@ func (tracer *Tracer) applyEvent(now protocol.Instant, next event) {
 		open.Rounds = slices.Insert(open.Rounds, index, &explain.Round{Round: next.round, StepMillis: make(map[explain.Step]int64)})
 	}
 	round, offsetMillis := open.Rounds[index], next.unixMillis-open.DueUnixMillis
+	// A round has a coordinator for each batch: one may repeat the parent's header before the other proposes its child.
+	if next.step == explain.StepProposal && tracer.proposalHashes[next.round] != next.headerHash {
+		tracer.proposalHashes[next.round] = next.headerHash
+		delete(round.StepMillis, next.step)
+	}
 	if next.step == "" {
 		round.LeaderlessReason = string(next.reason)
 	} else if _, isRepeated := round.StepMillis[next.step]; !isRepeated {
