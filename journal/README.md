@@ -101,6 +101,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
+- [Baselines of the worst day](measurements/worst-day-baselines.md)
 - [The pipelined round and lanes on separate machines](measurements/first-runs-on-machines.md)
 - [Round latency with 300 processes on one host](measurements/round-latency.md)
 - [The cost of a pairing check](measurements/pairing-check.md)
@@ -131,6 +132,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The simulator and its mutation check](decisions/simulator.md)
 - [A simulator that sees loss, CPU time and timed attacks](decisions/simulated-network-and-attacks.md)
 - [The fault lab](decisions/fault-lab.md)
+- [The floor, the phases, and the faults of real machines](decisions/floor-and-phases.md)
 - [Real packets in the lab, and checks that need a case](decisions/packet-network.md)
 - [Two sequences of CI steps](decisions/continuous-integration.md)
 - [A short tier of tests, and three groups of CI steps](decisions/test-tiers.md)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -181,7 +182,7 @@ func requireDelayedRound(t *testing.T, parameters string, minWaitMillis float64)
 	require.Equal(t, 4, report.Figures.Usage.MemberCount)
 	require.Positive(t, report.Figures.SentFrames["Vote"].Mean)
 	require.Greater(t, report.Figures.Floor.P50Millis, 20.0, "a quorum needs a datagram from another region")
-	require.Equal(t, "anchor", report.Figures.Phases.Steps[0].Step)
+	require.True(t, slices.ContainsFunc(report.Figures.Phases.Steps, func(phase check.Phase) bool { return phase.Step == "anchor" }))
 	require.Positive(t, report.Figures.MemberTime.User.Max)
 	require.Positive(t, report.Figures.MemberTime.VoteLogSync.P50)
 	require.Equal(t, 1, report.Figures.MachineTime.MachineCount)

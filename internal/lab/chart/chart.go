@@ -23,7 +23,7 @@ const (
 )
 
 // stepColors is the palette of Okabe and Ito, without its yellow.
-var stepColors = []string{"#999999", "#e69f00", "#56b4e9", "#009e73", "#cc79a7", "#d55e00", "#0072b2", "#000000"}
+var stepColors = []string{"#000000", "#0072b2", "#d55e00", "#cc79a7", "#009e73", "#56b4e9", "#e69f00", "#999999"}
 
 // Output replaces only charts.
 var Output = atomicfile.OutputKind{Name: "chart", MatchesContent: func(content *bufio.Reader) bool {
@@ -112,7 +112,7 @@ func drawSteps(p *panel, timeline *check.Timeline, phases []check.Phase) {
 	limit := max(maxPeriodCount*timeline.PeriodMillis, 1)
 	p.lowMillis, p.highMillis = max(p.lowMillis, -limit), min(p.highMillis, limit)
 	p.drawAxes()
-	for index, phase := range slices.Backward(phases) {
+	for _, phase := range slices.Backward(phases) {
 		var series path
 		for _, batch := range timeline.Batches {
 			if millis, isTraced := batch.StepMillis[phase.Step]; isTraced {
@@ -121,7 +121,7 @@ func drawSteps(p *panel, timeline *check.Timeline, phases []check.Phase) {
 				series.addGap()
 			}
 		}
-		p.drawSeries(&series, phase.Step, style{color: stepColors[index%len(stepColors)]})
+		p.drawSeries(&series, phase.Step, style{color: stepColors[p.legendCount%len(stepColors)]})
 	}
 }
 
@@ -138,7 +138,7 @@ func drawFaults(c *canvas, top float64, faults []check.FaultSpan) (bottom float6
 			bottom += faultRowHeight
 			c.drawText(plotLeft-6, bottom-4, "end", fault.Kind)
 			c.drawLine(plotLeft, bottom-8, plotRight, bottom-8, style{color: gridColor})
-			c.drawText(legendLeft, bottom-4, "start", fmt.Sprintf("up to %d members a bar", findMaxMemberCount(faults, fault.Kind)))
+			c.drawText(legendLeft, bottom-4, "start", fmt.Sprintf("most members in a bar: %d", findMaxMemberCount(faults, fault.Kind)))
 		}
 		tooltip := fmt.Sprintf("%s at %d members from %.2f s to %.2f s", fault.Kind, fault.MemberCount, fault.BeginSeconds, fault.EndSeconds)
 		c.drawRectangle(c.computeX(fault.BeginSeconds), c.computeX(fault.EndSeconds), bottom-14, bottom-2, faultColor, tooltip)

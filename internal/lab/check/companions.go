@@ -150,7 +150,7 @@ func (companions *Companions) formatLines() []string {
 		lines = append(lines, formatLine("final seal", "%s after the slot, without %d late seals; %.1f%% of the honest leaders' batches sealed",
 			companions.SlotToSeal, companions.LateSealCount, 100*companions.SealedShare))
 	} else if companions.DecidedBatchCount > 0 {
-		lines = append(lines, formatLine("final seal", "none was prompt; %.1f%% of the honest leaders' batches sealed",
+		lines = append(lines, formatLine("final seal", "no client sealed promptly; %.1f%% of the honest leaders' batches sealed",
 			100*companions.SealedShare))
 	}
 	for _, site := range companions.Sites {

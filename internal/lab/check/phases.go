@@ -34,6 +34,8 @@ type Phases struct {
 type Phase struct {
 	Step       string `json:"step"`
 	BatchCount int    `json:"batch_count"`
+	// MemberCount members ended the step in the median batch.
+	MemberCount int `json:"member_count"`
 	// Each value of Median is the median, over the batches, of when that share of the members had ended the step. P99 is likewise.
 	Median Quantiles `json:"median_batch_ms"`
 	P99    Quantiles `json:"p99_batch_ms"`
@@ -130,11 +132,11 @@ func (c *meter) computePhases(batches []*batchSteps) Phases {
 	}
 	for step, traced := range byStep {
 		phase := Phase{Step: step, BatchCount: len(traced), LastCauses: make(map[string]int)}
-		var halves, nineties, lasts, tails []float64
+		var halves, nineties, lasts, tails, memberCounts []float64
 		for _, batch := range traced {
 			quantiles, ends := batch.computeQuantiles(step), batch.ends[step]
 			halves, nineties, lasts = append(halves, quantiles.P50), append(nineties, quantiles.P90), append(lasts, quantiles.Max)
-			tails = append(tails, quantiles.Max-quantiles.P90)
+			tails, memberCounts = append(tails, quantiles.Max-quantiles.P90), append(memberCounts, float64(len(ends)))
 			cause, last := c.explainLastEnd(ends), ends[len(ends)-1].member
 			phase.LastCauses[cause]++
 			if cause != causeNone {
@@ -148,6 +150,7 @@ func (c *meter) computePhases(batches []*batchSteps) Phases {
 			return Quantiles{computePercentile(halves, percent), computePercentile(nineties, percent), computePercentile(lasts, percent)}
 		}
 		phase.Median, phase.P99, phase.TailMillis = summarize(50), summarize(99), computePercentile(tails, 50)
+		phase.MemberCount = int(computePercentile(memberCounts, 50))
 		phases.Steps = append(phases.Steps, phase)
 	}
 	slices.SortFunc(phases.Steps, func(a, b Phase) int {
@@ -244,15 +247,16 @@ func (phases *Phases) formatLines() []string {
 	if len(phases.Steps) == 0 {
 		return nil
 	}
-	const rowFormat = "  %-20v %7v %17v %17v %5v  %v"
+	const rowFormat = "  %-20v %7v %7v %17v %17v %5v  %v"
 	lines := []string{
 		formatLine("phases", "%d batches, %d with several rounds; ms from the due time until half/90%%/all honest members ended each step",
 			phases.BatchCount, phases.RetriedBatchCount),
-		formatLine("", rowFormat, "step", "batches", "median batch", "p99 batch", "tail", "why the last member was last"),
+		formatLine("", rowFormat, "step", "batches", "members", "median batch", "p99 batch", "tail", "why the last member was last"),
 	}
 	for _, phase := range phases.Steps {
 		lines = append(lines, formatLine("", rowFormat,
-			phase.Step, phase.BatchCount, phase.Median, phase.P99, fmt.Sprintf("%.0f", phase.TailMillis), formatCauses(phase.LastCauses, 4)))
+			phase.Step, phase.BatchCount, phase.MemberCount, phase.Median, phase.P99,
+			fmt.Sprintf("%.0f", phase.TailMillis), formatCauses(phase.LastCauses, 4)))
 	}
 	for index, straggler := range phases.Stragglers {
 		label := ""

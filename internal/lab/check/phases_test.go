@@ -39,6 +39,7 @@ func TestPhasesBelongToTheirBatch(t *testing.T) {
 	assert.Equal(t, "proposal", phases.Steps[0].Step)
 	assert.Equal(t, check.Quantiles{P50: -600, P90: -500, Max: -500}, phases.Steps[0].Median, "times are by the real clock")
 	assert.Equal(t, check.Quantiles{P50: 40, P90: 40, Max: 40}, phases.Steps[1].Median)
+	assert.Equal(t, 5, phases.Steps[0].MemberCount)
 	assert.Equal(t, 1, phases.RetriedBatchCount)
 	assert.Equal(t, map[string]float64{"proposal": -600, check.StepClient: 40}, report.Timeline.Batches[1].StepMillis)
 	assert.Contains(t, report.FormatText(), "-600/-500/-500")

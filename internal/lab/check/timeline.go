@@ -29,6 +29,7 @@ type SlotFigure struct {
 }
 
 // BatchFigure says when half of the members had ended each step of a batch that was due at OffsetSeconds.
+// It omits a step that only a minority took.
 type BatchFigure struct {
 	OffsetSeconds float64            `json:"offset_s"`
 	Batch         uint64             `json:"batch"`
@@ -67,8 +68,10 @@ func (c *meter) buildTimeline() Timeline {
 	}
 	for _, batch := range c.batchSteps {
 		figure := BatchFigure{c.convertToOffset(batch.due), batch.Batch, make(map[string]float64)}
-		for step := range batch.ends {
-			figure.StepMillis[step] = batch.computeQuantiles(step).P50
+		for step, ends := range batch.ends {
+			if 2*len(ends) >= len(batch.ends[StepClient]) {
+				figure.StepMillis[step] = batch.computeQuantiles(step).P50
+			}
 		}
 		timeline.Batches = append(timeline.Batches, figure)
 	}
@@ -89,6 +92,7 @@ func (c *meter) listFaultSpans(window span) (faults []FaultSpan) {
 		}
 		byKind[string(key.kind)][key.member] = list
 	}
+	delete(byKind, "pause") // The state history.FaultPaused repeats that action.
 	for _, member := range c.listGenesisMembers() {
 		byKind["partition"][member], byKind["wrong_clock"][member] = c.faults.partitioned, c.listClockErrors(member, 0)
 	}

@@ -23,7 +23,7 @@ const (
 	// tracePollInterval is the mean time between two requests for a member's latest batch.
 	tracePollInterval = 5 * time.Second
 	// finalFetchTimeout limits the requests after the timeline.
-	finalFetchTimeout = 15 * time.Second
+	finalFetchTimeout = 8 * time.Second
 	requestTimeout    = 3 * time.Second
 	maxResponseSize   = 4 << 20
 )
@@ -55,8 +55,8 @@ func (r *runner) startTraceCollectors(ctx context.Context) (fetchRemaining func(
 		var group sync.WaitGroup
 		for _, collector := range collectors {
 			group.Go(func() {
-				collector.fetchSyncTime(ctx)
 				collector.fetchTraces(ctx, 0)
+				collector.fetchSyncTime(ctx)
 			})
 		}
 		group.Wait()
