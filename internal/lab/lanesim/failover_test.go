@@ -75,6 +75,16 @@ func TestLiarsAndPartitionsCauseNoTakeover(t *testing.T) {
 	}
 }
 
+// The 66 liars outnumber the witnesses of four batches.
+func TestLiarsAmongManyMembersCauseNoTakeover(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	w := newWorld(scenario{memberCount: 199, liarCount: 66, sealLag: 2, batchMiB: 1, roundTrip: 80 * time.Millisecond, hasStandby: true})
+	w.deniesHeartbeats = true
+	w.runUntil(25*time.Second, nil)
+	require.NoError(t, w.violation)
+	require.EqualValues(t, 1, w.getClientGeneration())
+}
+
 func TestRestartsOfSupersededGatewayDisplaceNobody(t *testing.T) {
 	w, first, standby := startFirmWithStandby(t, scenario{memberCount: 4})
 	w.hasKilled = true

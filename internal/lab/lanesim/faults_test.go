@@ -41,6 +41,8 @@ func (w *world) injectFaults() {
 		}
 	case 15:
 		w.imitateCopy()
+	case 16, 17:
+		p.schedule(w.drawDelay(period), p.loseChunk)
 	}
 }
 
@@ -58,6 +60,16 @@ func (w *world) restartProcess(p *process, downtime time.Duration) {
 			w.startProcess(p.disk)
 		}
 	})
+}
+
+// loseChunk makes one synced chunk of clientMember's disk unreadable.
+func (p *process) loseChunk() {
+	if ids := p.listChunkIDs(); p.member == clientMember && len(ids) > 0 {
+		id := drawElement(p.w, ids)
+		delete(p.chunks, id)
+		delete(p.contents, id)
+		p.machine.HandleLostChunk(p.w.now, id)
+	}
 }
 
 // hasDrainedRelease reports whether the entries that only one disk of clientMember has are final. Until then it runs no other gateway.

@@ -26,6 +26,8 @@ type coalition struct {
 	stolenKey modelKey
 	// floodsUnseen makes the liars withhold every certificate, so that their chunks accumulate.
 	floodsUnseen bool
+	// deniesHeartbeats makes liars that are otherwise silent answer each poll without a heartbeat.
+	deniesHeartbeats bool
 }
 
 type liarCollection struct {
@@ -303,6 +305,9 @@ func (w *world) alterCertificate(certified lane.Certified, batch uint64) lane.Ce
 
 // handleAsLiar acknowledges without storing or with invalid shares, supplies no repair, and denies or forges heartbeats.
 func (w *world) handleAsLiar(sender *process, liar protocol.MemberID, message lane.Message) {
+	if request, isPoll := message.(*lane.GetHeartbeat); isPoll && w.deniesHeartbeats {
+		w.sendToProcess(nil, liar, sender, &lane.HeartbeatReport{Request: *request})
+	}
 	if !w.isLying() {
 		return
 	}

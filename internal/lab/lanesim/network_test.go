@@ -54,8 +54,9 @@ func (w *world) sendMessage(sender *process, from, to protocol.MemberID, message
 
 func (w *world) sendToProcess(sender *process, from protocol.MemberID, receiver *process, message lane.Message) {
 	encoded, bulkSize := lane.EncodeMessage(message), 0
-	if piece, isPiece := message.(*lane.Piece); isPiece {
-		bulkSize = int(piece.Header.Weight) / piece.Header.CountPieces()
+	switch message.(type) {
+	case *lane.Piece, *lane.Headers, *lane.NotFound:
+		bulkSize = len(encoded)
 	}
 	w.transmit(sender, receiver, bulkSize, func() {
 		w.digest.Write(binary.BigEndian.AppendUint64(encoded[:len(encoded):len(encoded)], uint64(w.now)))

@@ -197,7 +197,7 @@ func (w *world) checkStorage(p *process, member protocol.MemberID) {
 // checkMessage sees what p sends.
 func (w *world) checkMessage(p *process, message lane.Message) {
 	if ack, isAck := message.(*lane.Ack); isAck {
-		if p.chunks[ack.ID] == nil && !p.state.Lanes.GetLane(ack.Member).IsObsolete(ack.Generation, ack.Height) {
+		if p.member != clientMember && p.chunks[ack.ID] == nil && !p.state.Lanes.GetLane(ack.Member).IsObsolete(ack.Generation, ack.Height) {
 			w.reportViolation("availability", "member=%d acknowledged height=%d of lane=%d without a sync", p.member, ack.Height, ack.Member)
 		}
 		w.recordAck(p.member, ack)

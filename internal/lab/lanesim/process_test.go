@@ -46,6 +46,10 @@ func (d *disk) restoreState(w *world, batch uint64) {
 	d.history = []lane.Lanes{d.state.Lanes}
 }
 
+func (d *disk) listChunkIDs() []protocol.Hash {
+	return slices.SortedFunc(maps.Keys(d.chunks), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
+}
+
 // process is the caller of one machine.
 type process struct {
 	w *world
@@ -75,18 +79,19 @@ func (w *world) startProcess(d *disk) *process {
 		Member: d.member, Crypto: modelCrypto{storageKey: d.storageKey, random: w.random}, Seed: w.random.Uint64(),
 		FindVerifier: w.findVerifier, AppliedBatch: d.state.Batch, History: d.history,
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(d.chunks), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, id := range d.listChunkIDs() {
 		config.StoredChunks = append(config.StoredChunks, d.chunks[id].Header)
 	}
 	p.machine = rules.New(config)
-	w.processes = append(w.processes, p)
+	w.processes, w.memberProcesses[d.member] = append(w.processes, p), append(w.memberProcesses[d.member], p)
 	p.schedule(0, p.followNode)
 	return p
 }
 
 func (p *process) stop() {
 	p.isStopped = true
-	p.w.processes = slices.DeleteFunc(p.w.processes, func(other *process) bool { return other == p })
+	isSame := func(other *process) bool { return other == p }
+	p.w.processes, p.w.memberProcesses[p.member] = slices.DeleteFunc(p.w.processes, isSame), slices.DeleteFunc(p.w.listProcesses(p.member), isSame)
 }
 
 // schedule calls handleEvent after delay and any pause, and then performs the machine's actions.
@@ -182,7 +187,9 @@ func (p *process) performActions(actions rules.Actions) {
 	}
 	for _, header := range actions.Broadcasts {
 		for _, receiver := range w.listOthers(p.member) {
-			w.sendChunk(p, p.member, receiver, w.chunks[header.ID])
+			if chunk := p.contents[header.ID]; chunk != nil {
+				w.sendChunk(p, p.member, receiver, chunk)
+			}
 		}
 	}
 	for _, job := range actions.Jobs {

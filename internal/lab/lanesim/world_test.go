@@ -80,7 +80,8 @@ type world struct {
 	oracle
 	coalition
 	// processes lists the running ones.
-	processes []*process
+	processes       []*process
+	memberProcesses map[protocol.MemberID][]*process
 	// disks lists those of the honest members other than clientMember, until they leave.
 	disks   []*disk
 	clients []*client
@@ -94,6 +95,7 @@ type world struct {
 
 func newWorld(s scenario) *world {
 	w := &world{scenario: s, random: rand.New(rand.NewPCG(s.seed, 1)), digest: sha256.New(), chunks: map[protocol.Hash]*lane.Chunk{}}
+	w.memberProcesses = map[protocol.MemberID][]*process{}
 	w.startConsensus()
 	w.startOracle()
 	w.startCoalition()
@@ -157,5 +159,5 @@ func drawElement[T any](w *world, elements []T) T { return elements[w.random.Int
 
 // listProcesses returns the running processes of member.
 func (w *world) listProcesses(member protocol.MemberID) []*process {
-	return slices.DeleteFunc(slices.Clone(w.processes), func(p *process) bool { return p.member != member })
+	return slices.Clone(w.memberProcesses[member])
 }

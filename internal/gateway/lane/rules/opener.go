@@ -47,7 +47,7 @@ func (m *Machine) enterStandby() {
 	m.opener.chunkKey, m.standby = nil, standby{isUnhealthy: m.standby.isUnhealthy}
 }
 
-// updateRole follows the change of the applied state by outcome. Nothing else ends the phase Opening or Active.
+// updateRole follows the change of the applied state by outcome. Apart from a lost own chunk, nothing else ends a phase but Standby.
 func (m *Machine) updateRole(outcome *lane.Outcome) {
 	o, state := &m.opener, outcome.Lanes.GetLane(m.config.Member)
 	switch o.role.Phase {

@@ -128,6 +128,10 @@ func (m *Machine) HandleLostChunk(now time.Duration, id protocol.Hash) {
 	delete(m.pool.chunks, id)
 	m.getPeer(chunk.header.Member).removeChunks(func(other *pooledChunk) bool { return other == chunk })
 	m.resetWants()
+	// A chain with a gap would never be certified, so the generation ends, and clients repeat its entries.
+	if m.owner != nil && slices.ContainsFunc(m.owner.undelivered, func(own *ownChunk) bool { return own.header.ID == id }) {
+		m.startOpening()
+	}
 }
 
 func (pooled *pooledLane) removeChunks(shouldRemove func(*pooledChunk) bool) (removed []*pooledChunk) {

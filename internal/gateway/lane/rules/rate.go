@@ -63,8 +63,11 @@ func (control *rateControl) recordCertification(view *batchView, slotWeight int,
 		control.cautiousCount = cautiousSlotCount
 	}
 	scaledWeight := int(factor * float64(slotWeight))
+	// A slot below the limit says little against that limit.
+	if factor >= 1 {
+		scaledWeight = max(scaledWeight, control.scaledWeight/maxShrinkDivisor)
+	}
 	if control.cautiousCount > 0 {
-		// A slot below the limit says nothing against that limit.
 		scaledWeight = min(scaledWeight, max(control.scaledWeight, int(cautiousGrowthFactor*float64(slotWeight))))
 		control.cautiousCount--
 	}

@@ -125,7 +125,7 @@ func (m *Machine) pruneRepair() {
 
 func (m *Machine) handleHeaders(sender protocol.MemberID, headers *lane.Headers) {
 	first := &headers.Chain[0]
-	m.finishRequest(sender, lane.NotFound{ID: first.ID, Index: lane.HeadersIndex})
+	m.recordAnswer(sender, lane.NotFound{ID: first.ID, Index: lane.HeadersIndex})
 	d := m.repair.headerFetches[first.ID]
 	if d == nil {
 		return
@@ -147,10 +147,7 @@ func (m *Machine) handleHeaders(sender protocol.MemberID, headers *lane.Headers)
 
 func (m *Machine) handlePiece(sender protocol.MemberID, piece *lane.Piece) {
 	index := piece.Path.LeafIndex
-	answered := m.finishRequest(sender, lane.NotFound{ID: piece.Header.ID, Index: uint16(index)})
-	if answered != nil {
-		m.repair.growWindow(m.now)
-	}
+	m.recordAnswer(sender, lane.NotFound{ID: piece.Header.ID, Index: uint16(index)})
 	d := m.repair.downloads[piece.Header.ID]
 	if d == nil || d.tasks[index].isDone {
 		return
@@ -166,7 +163,7 @@ func (m *Machine) handlePiece(sender protocol.MemberID, piece *lane.Piece) {
 }
 
 func (m *Machine) handleNotFound(sender protocol.MemberID, answer *lane.NotFound) {
-	if t := m.finishRequest(sender, *answer); t != nil {
+	if t := m.recordAnswer(sender, *answer); t != nil {
 		m.retryTask(t, sender)
 	}
 }

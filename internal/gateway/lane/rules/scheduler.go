@@ -17,7 +17,7 @@ const (
 	windowDivisor   = 4
 	// answerTime is added to the longest round trip for the timeout of a request.
 	answerTime = 200 * time.Millisecond
-	// exclusionTime is how long a peer gets no request after a timeout, unless it answers sooner.
+	// exclusionTime is how long a peer gets no request after a timeout.
 	exclusionTime = time.Second
 	// After maxQuickFailureCount failures, each further attempt of a task waits for retryDelay.
 	maxQuickFailureCount = 16
@@ -57,16 +57,12 @@ type scheduler struct {
 	// sent and delayed are in the order of their deadlines. sent includes answered attempts, whose task is nil.
 	sent, delayed []*attempt
 	pendingCount  int
-	// window limits pendingCount. It grows with each timely piece, and shrinks if none arrives during a whole request.
+	// window limits pendingCount. It grows with each timely answer, and shrinks if none arrives during a whole request.
 	// The gateway's own link is then congested, and repair would only repeat the chunks that are queued on it.
 	// Lying peers cannot cause that while honest ones are asked too.
 	window int
 	// adjustedTime is when window last changed.
 	adjustedTime time.Duration
-}
-
-func (s *scheduler) growWindow(now time.Duration) {
-	s.window, s.adjustedTime = min(s.window+1, maxRequestCount), now
 }
 
 // shrinkWindow follows the timeout of a request that was sent at sentTime.
@@ -86,13 +82,21 @@ func (s *scheduler) enqueueTask(t *task) {
 	s.queues[index] = append(s.queues[index], t)
 }
 
+// recordAnswer is finishRequest for an answer of sender.
+func (m *Machine) recordAnswer(sender protocol.MemberID, key lane.NotFound) *task {
+	t := m.finishRequest(sender, key)
+	if t != nil {
+		m.repair.window, m.repair.adjustedTime = min(m.repair.window+1, maxRequestCount), m.now
+	}
+	return t
+}
+
 // finishRequest returns the task for which sender was asked, or nil.
 func (m *Machine) finishRequest(sender protocol.MemberID, key lane.NotFound) *task {
 	source := m.peers[sender]
 	if source == nil {
 		return nil
 	}
-	source.excludedUntil = 0
 	index := slices.IndexFunc(source.attempts, func(sent *attempt) bool { return sent.key == key })
 	if index < 0 {
 		return nil
@@ -119,9 +123,7 @@ func (m *Machine) advanceRepair() {
 	s := &m.repair.scheduler
 	for ; len(s.sent) > 0 && (s.sent[0].task == nil || m.now >= s.sent[0].deadline); s.sent = s.sent[1:] {
 		if sent := s.sent[0]; sent.task != nil {
-			if sent.key.Index != lane.HeadersIndex {
-				s.shrinkWindow(m.now, sent.sentTime)
-			}
+			s.shrinkWindow(m.now, sent.sentTime)
 			m.retryTask(m.finishRequest(sent.source.member, sent.key), sent.source.member)
 			sent.source.excludedUntil = m.now + exclusionTime
 		}

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// witnessCount is the number of members that get the heartbeat of one batch. They rotate, so one honest one soon suffices.
+	// witnessCount is the number of members that get the heartbeat of one batch. They are random, because liars would otherwise
+	// know a set of fewer than f members whose denial supersedes a running process.
 	witnessCount = 16
 	// A standby takes over once minSilentBatchCount batches and minSilence have passed without a heartbeat.
 	minSilentBatchCount = 4
@@ -36,11 +37,10 @@ type standby struct {
 
 // poll asks witnesses for the latest heartbeat.
 type poll struct {
-	request  lane.GetHeartbeat
-	deadline time.Duration
-	// unanswered starts with askedCount members.
-	unanswered []protocol.MemberID
-	askedCount int
+	request     lane.GetHeartbeat
+	deadline    time.Duration
+	unanswered  []protocol.MemberID
+	answerCount int
 	// verifyingCount is the number of reports in jobs. lastHeartbeat is the last of those.
 	verifyingCount int
 	lastHeartbeat  lane.Heartbeat
@@ -50,14 +50,13 @@ type poll struct {
 // SetHealthy stops the heartbeats of a process that cannot serve, so that a standby takes over. Such a process opens no lane.
 func (m *Machine) SetHealthy(isHealthy bool) { m.standby.isUnhealthy = !isHealthy }
 
-// listWitnesses returns the other members that get this member's heartbeats of the batchCount batches up to lastBatch.
-func (m *Machine) listWitnesses(lastBatch, batchCount uint64) (witnesses []protocol.MemberID) {
-	set := m.latest.verifier.MemberSet
-	ownIndex, _ := set.FindIndex(m.config.Member)
-	otherCount, firstBatch := uint64(len(set.Members)-1), lastBatch+1-min(lastBatch+1, batchCount)
-	for offset := range min(batchCount*witnessCount, otherCount) {
-		distance := 1 + int((firstBatch*witnessCount+offset)%otherCount)
-		witnesses = append(witnesses, set.Members[(ownIndex+distance)%len(set.Members)].ID)
+// drawWitnesses returns count random other members, or all.
+func (m *Machine) drawWitnesses(count int) (witnesses []protocol.MemberID) {
+	members := m.latest.verifier.MemberSet.Members
+	for _, index := range m.random.Perm(len(members)) {
+		if member := members[index].ID; member != m.config.Member && len(witnesses) < count {
+			witnesses = append(witnesses, member)
+		}
 	}
 	return witnesses
 }
@@ -67,7 +66,7 @@ func (m *Machine) sendHeartbeats() {
 	if m.opener.chunkKey == nil || m.standby.isUnhealthy || m.latest.number > m.history.appliedBatch+maxHeartbeatLag {
 		return
 	}
-	key, witnesses := m.opener.chunkKey, m.listWitnesses(m.latest.number, 1)
+	key, witnesses := m.opener.chunkKey, m.drawWitnesses(witnessCount)
 	heartbeat := &lane.Heartbeat{Generation: m.opener.generation, Batch: m.latest.number}
 	startJob(m, func() protocol.Signature { return key.SignMessage(heartbeat.BuildMessage()) }, func(signature protocol.Signature) {
 		heartbeat.Signature = signature
@@ -118,7 +117,7 @@ func (m *Machine) pollWitnesses() (isSilent bool) {
 		}
 		p.isFinished = true
 		// Few answers, or an old poll, mean that this process is the one that was cut off or paused.
-		isConclusive := 2*len(p.unanswered) <= p.askedCount && m.now < p.deadline+minSilence
+		isConclusive := 1+p.answerCount >= m.latest.getThreshold() && m.now < p.deadline+minSilence
 		if isConclusive && p.request.Batch >= s.aliveBatch+minSilentBatchCount && m.now >= s.quietTime {
 			return true
 		}
@@ -131,12 +130,14 @@ func (m *Machine) pollWitnesses() (isSilent bool) {
 
 func (m *Machine) startPoll() {
 	s, batch := &m.standby, m.latest.number
-	witnesses := m.listWitnesses(batch-1, 1)
+	// A few members usually have a recent heartbeat. Only a poll of all can show that there is none.
+	askedCount := witnessCount
 	if batch >= s.aliveBatch+minSilentBatchCount {
-		witnesses = m.listWitnesses(batch, minSilentBatchCount)
+		askedCount = protocol.MaxMemberCount
 	}
+	witnesses := m.drawWitnesses(askedCount)
 	s.poll = &poll{
-		request: lane.GetHeartbeat{Generation: s.generation, Batch: batch}, unanswered: witnesses, askedCount: len(witnesses),
+		request: lane.GetHeartbeat{Generation: s.generation, Batch: batch}, unanswered: witnesses,
 		deadline: m.now + m.latest.parameters.GetMaxRoundTrip() + reportTime,
 	}
 	for _, witness := range witnesses {
@@ -152,6 +153,7 @@ func (m *Machine) handleHeartbeatReport(sender protocol.MemberID, report *lane.H
 		return
 	}
 	p.unanswered = slices.DeleteFunc(p.unanswered, func(witness protocol.MemberID) bool { return witness == sender })
+	p.answerCount++
 	if heartbeat == nil || !s.isOpen || heartbeat.Batch <= s.aliveBatch || *heartbeat == p.lastHeartbeat {
 		return
 	}
