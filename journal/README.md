@@ -92,6 +92,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The gateway process](decisions/gateway-process.md)
 - [Exactly once with two gateways, a leaver, and lost data](decisions/gateway-exactly-once.md)
 - [The time to collect runs](decisions/gateway-collection.md)
+- [The rules of lanes](decisions/lanes.md)
 - [Lanes on sockets and disks](decisions/lanes-on-sockets.md)
 - [Gateways under overload](decisions/gateway-overload.md)
 - [A POST answers at finality](decisions/answer-at-finality.md)

@@ -1,6 +1,7 @@
 package lanekeys_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,5 +51,46 @@ func TestKeySetVerifiesOnlySignersWithKeys(t *testing.T) {
 	for index, invalid := range []protocol.Aggregate{withKeyless, withAbsent, otherMessage, otherSize} {
 		require.False(t, keySet.VerifyAggregates([]protocol.Aggregate{invalid}), "index=%d", index)
 		require.False(t, keySet.VerifyAggregates([]protocol.Aggregate{valid[1], invalid}), "index=%d", index)
+	}
+}
+
+// BenchmarkThreeHundredMembers measures each operation on certificates with 184 random signers.
+func BenchmarkThreeHundredMembers(b *testing.B) {
+	const memberCount, threshold, groupSize = 300, 184, 16
+	var signers []*lanekeys.Keys
+	var storageKeys []protocol.VoteKey
+	for index := range memberCount {
+		signers = append(signers, lanekeys.New([32]byte{byte(index), byte(index >> 8)}))
+		storageKeys = append(storageKeys, signers[index].GetStorageKey())
+	}
+	keys, keySet, random := signers[0], signers[0].NewKeySet(storageKeys), rand.New(rand.NewPCG(1, 1))
+	var aggregates []protocol.Aggregate
+	var shares []protocol.VoteShare
+	for message := range byte(groupSize) {
+		indexes := random.Perm(memberCount)[:threshold]
+		shares = nil
+		for _, index := range indexes {
+			shares = append(shares, signers[index].SignStorage([]byte{message}))
+		}
+		sum, _ := keySet.AggregateShares(shares)
+		bitmap := protocol.NewBitmap(memberCount, indexes...)
+		aggregates = append(aggregates, protocol.Aggregate{Message: []byte{message}, Signers: bitmap, Signature: sum})
+	}
+	possession, callCount := keys.ProvePossession(nil), 0
+	for name, operation := range map[string]func() bool{
+		"acknowledge": func() bool { return keys.SignStorage(nil) != protocol.VoteShare{} },
+		"certify": func() bool {
+			callCount++ // Other signers than in the last call, whose key would be cached.
+			_, isPoint := keySet.AggregateShares(shares)
+			return isPoint && keySet.VerifyAggregates(aggregates[callCount%groupSize:][:1])
+		},
+		"verify_16_certificates": func() bool { return keySet.VerifyAggregates(aggregates) },
+		"verify_possession":      func() bool { return keys.VerifyPossession(keys.GetStorageKey(), nil, possession) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.True(b, operation())
+			}
+		})
 	}
 }

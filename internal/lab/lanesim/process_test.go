@@ -91,7 +91,8 @@ func (w *world) startProcess(d *disk) *process {
 func (p *process) stop() {
 	p.isStopped = true
 	isSame := func(other *process) bool { return other == p }
-	p.w.processes, p.w.memberProcesses[p.member] = slices.DeleteFunc(p.w.processes, isSame), slices.DeleteFunc(p.w.listProcesses(p.member), isSame)
+	p.w.processes = slices.DeleteFunc(p.w.processes, isSame)
+	p.w.memberProcesses[p.member] = slices.DeleteFunc(p.w.listProcesses(p.member), isSame)
 }
 
 // schedule calls handleEvent after delay and any pause, and then performs the machine's actions.

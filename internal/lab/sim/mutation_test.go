@@ -2,19 +2,17 @@ package sim
 
 import (
 	"cmp"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/mutant"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -39,19 +37,11 @@ type mutation struct {
 
 // applyMutation returns the mutated content of each file, by absolute path.
 func applyMutation(t *testing.T, mutated mutation) map[string]string {
-	contents := make(map[string]string)
+	var substitutions []mutant.Substitution
 	for _, change := range mutated.substitutions {
-		path, err := filepath.Abs(filepath.Join("..", "..", "..", change.path))
-		require.NoError(t, err)
-		if contents[path] == "" {
-			original, err := os.ReadFile(path)
-			require.NoError(t, err)
-			contents[path] = strings.ReplaceAll(string(original), "\r\n", "\n")
-		}
-		require.Equal(t, 1, strings.Count(contents[path], change.old), "mutation %s: occurrences of %q in %s", mutated.name, change.old, change.path)
-		contents[path] = strings.Replace(contents[path], change.old, change.replacement, 1)
+		substitutions = append(substitutions, mutant.Substitution{Path: change.path, Old: change.old, Replacement: change.replacement})
 	}
-	return contents
+	return mutant.ApplySubstitutions(t, mutated.name, substitutions)
 }
 
 func TestMutationsApply(t *testing.T) {
@@ -62,18 +52,7 @@ func TestMutationsApply(t *testing.T) {
 
 // buildMutant returns the path of the test binary of packagePath with mutated applied.
 func buildMutant(t *testing.T, mutated mutation, packagePath string) string {
-	directory, replacements := t.TempDir(), make(map[string]string)
-	for path, content := range applyMutation(t, mutated) {
-		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(content), 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	overlayPath, binaryPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutant.exe")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binaryPath, packagePath).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return binaryPath
+	return mutant.BuildTestBinary(t, applyMutation(t, mutated), packagePath)
 }
 
 var violationPattern = regexp.MustCompile(`(?:seed=(\d+): )?violation of ([a-z ]+) at .*`)

@@ -68,7 +68,7 @@ func (m *Machine) GetAllowance(member protocol.MemberID) int {
 
 // computeMaxMinShare returns the share of capacity for an unlimited demand beside demands, which ascend.
 func computeMaxMinShare(capacity int, demands []int) int {
-	for len(demands) > 0 && demands[0] < capacity/(len(demands)+1) {
+	for len(demands) > 0 && demands[0] <= capacity/(len(demands)+1) {
 		capacity, demands = capacity-demands[0], demands[1:]
 	}
 	return capacity / (len(demands) + 1)

@@ -1,0 +1,99 @@
+# The rules of lanes
+
+[The manual](../../docs/internals/lanes.md) has the rules. This entry has the reasons, and what a simulation refuted. [Lanes on sockets](lanes-on-sockets.md) has the measurements on real processes.
+
+## Problem
+
+At commit 981e2424 a leader uploaded 4.4 times each batch, and overload collapsed: 31 firms on loopback made 16,600 of 50,000 entries a second final.
+In a model of 300 firms at six sites, a tuned version of that design reached a p99 of 2.9 s at 100,000 a second, and 5.1 s with 99 silent. Lanes reached 2.0 and 2.2 s.
+They follow Autobahn. An abstract model of 7 members had then found twelve defects in their first design. Each is now a mutation of the simulation.
+
+## Content and state show their kind
+
+Lanes must start in version 2, where no header marks the switch.
+
+| Option | Result |
+| --- | --- |
+| A marker at the start of the content | Unsafe. Earlier storers never read the content, so a lying leader can have sealed the marker. That batch was `invalid`, and a later replay would apply unverified `Open`s. |
+| Another domain for the descriptor's state hash | Authentic, but a gateway that has just restored a state lacks the states of the next descriptors, and cannot tell. |
+| **Bit 31 of `content_size`** | Earlier storers refused such a size, and verifiers treat the field as opaque. |
+
+The state lists only opened lanes, so it keeps its bytes until the first `Open`, and needs no conversion.
+A batch of runs can follow a cut, if it was signed before the switch while its parent was still open. Without the rule that a run delivers nothing after an `Open`,
+the simulation makes a pending entry final twice (mutation `RunAfterOpen`).
+
+On real processes, a devnet of 4 gateways of commit 981e2424 in version 2 was stopped and started again with lanes. An earlier key stayed final, the next entry got the next sequence,
+and that commit's `laketon verify` accepted the proofs of both. No entry was pending at that switch.
+
+## Changes from the modelled design
+
+| Change | Reason |
+| --- | --- |
+| The machine sees only headers, and returns curve arithmetic as jobs. | It has no work for each entry, and no key is touched under its lock. |
+| The header has `chunk_key` and `weight`. | A chunk can be checked without any state, also before its `Open` is applied. |
+| A storer checks that it holds a chain, and keeps no set of acknowledged tips. | The meaning is the same, and it survives a restart or a lost request. |
+| Repair starts at a cut, not at each certificate. | Only leaders, and storers that lack a chunk, compute pairings. |
+| A lane records its identity key. | A rotation closes it without the previous member set. |
+| An invalid signature excludes its sender for 1,024 batches, not 64. | A member of 300 leads once in 300 batches. |
+| Random lanes get one chunk before the smallest get more. | Smallest first lets many small lying lanes exclude one larger chunk forever. |
+
+## The standby
+
+| Option | Result |
+| --- | --- |
+| Every start supersedes, and a superseded gateway waits for its operator | It needs a flag and a manual step, and restarts by a health check loop. |
+| The standby probes the active gateway | A partition between the two makes them alternate. |
+| Heartbeats to the batch's leader | Three lying leaders in a row, 4% of the time, cause a takeover. |
+| Heartbeats to 16 rotating witnesses | Built first. Review found that 64 liars with consecutive indexes cover four batches. |
+| **16 random witnesses, and a poll of all before a takeover** | It costs 16 frames a batch. A simulated takeover takes 2.5 to 3.0 s at a round trip of 160 ms. |
+
+## Overload
+
+Simulated: 13 members, 5 of them posting, `L` = 4 MiB, a round trip of 80 ms, one seed. Figures are the final share of the downlink's rate over 30 s.
+The steps are cumulative, and were not measured alone. Before the second row, chunks had inflated weights, which overstates repair, and the faster link had 4 MiB/s.
+
+| Step | 2 MiB/s, offered twice | 8 times | 1 MiB/s, offered twice | 8 times |
+| --- | --- | --- | --- | --- |
+| max-min share, and a rate scaled toward a target certification time | 75% | 51% | 101% | 19% |
+| a window for repair; no batch fetch while chunks arrive | 83% | 15% | 97% | 20% |
+| repeat only the first uncertified slot, with a longer back-off; one target for all lanes | 100% | 90% | 100% | 100% |
+| request a full slot's certificate at once; slow growth after congestion | 93% | 93% | 96% | 98% |
+
+- At first, repair carried a third as many bytes as the broadcasts and completed no chunk: all were only queued.
+- The wrong guess was that repair caused the whole collapse. Owners that repeated all uncertified chunks kept the queues above their own timeout.
+- The third row looks best, but oscillated with queues of up to 23 s, and fell to 5% for seconds. A backlog left at the slot's start, and its certificate was requested at the end, so it measured no queue and the rate quadrupled. In the last row the queues stay below 2 s.
+- While each lane took its target from its own shortest sample, one had five times the rate of another. In the last row the ratio is at most 1.3.
+
+Where `L` is the limit, one firm alone gets 99.7% of it at twice that load, and a firm below its share keeps its full rate.
+
+## Found by the simulation
+
+An owner replaced its collection every 24 batches to keep the tip fresh, which restarted a timeout that slow samples had raised above that. It never repeated a lost chunk.
+The timeout now belongs to the owner, and a sample more than a period above the shortest is ignored.
+
+A slot's end followed the last certificate's arrival, whose jitter made about one slot in 17 miss its cut. It now follows the earliest phase of the last 8.
+
+Three mutations survived 500 histories until the liars hoarded certificates and outages outlasted them: deletion at expiry, a tip of another member set, and no renewal.
+
+## Costs at 300 members
+
+One core of a shared AMD EPYC host, three runs: `go test -bench . -cpu 1 ./internal/gateway/lane/rules ./internal/gateway/lanekeys`.
+
+| Work | Each | In a slot with all lanes active |
+| --- | --- | --- |
+| the state machine | | 1.2 to 1.8 ms |
+| an acknowledgement | 82 to 90 µs | 27 ms |
+| the owner's aggregation and check | 1.1 to 1.3 ms | 1 or 2 of them |
+| 16 certificates at a leader | 7.2 to 7.9 ms | 150 ms, once in 300 batches |
+| an `Open`'s proof of possession | 0.8 to 1.0 ms | up to 67 ms |
+
+With 100 members, of which 33 sent their chunks to just enough signers, and a round trip of 265 ms, none of 25 honest leaders' batches was void (simulated, without link limits).
+
+## Open
+
+- Gateways refuse lanes while `pending/` has entries. The simulation queues those first, under the assumption that the firm runs one gateway until they are final. Nothing enforces that yet.
+- Liars that reopen in every batch cost each storer up to 64 proofs of possession a slot.
+- Each batch record holds all lanes, 68 kB at 300 members, although their keys rarely change.
+- Simulated liars answer repair quickly or never. Those that answer just before each timeout are untested, and so are uplink limits and the relays' enforcement of allowances.
+- A flood leaves a heavy firm only its max-min share. Weights are the consortium's decision.
+- A leaving member's last chunks can be delivered by batches whose outcome it does not learn.
