@@ -18,4 +18,13 @@ in 12,432 of 14,672 traces. Its nodes used 5.2% of a core instead of 3.0%, and i
 A rebooted standby enters the loop too, since it abstains at first. One of 7 members then sent no vote for the remaining 24 s of a run while its status was `voting`, which `max_time_to_vote` reported.
 
 **Fix of the tracer.** A proposal of another header replaces the round's earlier one. **Test.** `trace.RepeatOfParentIsNotProposalOfChild`.
-The loop belongs to the [commit wait](../decisions/commit-wait.md). In a lab report it shows as a step `skip_vote` of one member in most batches.
+In a lab report the loop shows as a step `skip_vote` of one member in most batches.
+
+**Fix of the loop.** Any member had a second form of it while the standby was down or silent: step 2 then skipped round `r + 1` at once. A lying coordinator
+could start either with a resignation to one member. A skip vote still ends the [commit wait](../decisions/commit-wait.md) unless the member skipped the previous round too, and that
+was committed without it. A lone skip vote thus costs one further commit vote.
+**Test.** `sim.MemberCommitsAgainAfterItAloneSkippedRound`, which fails without the fix in both forms.
+
+**Open.** The fix applies only in the pipelined round, which is to replace the other. Without that condition, it changed the course of two seeded tests of slow disks so that they failed.
+Both are marginal without the fix too: `sim.SlownessThatAllMembersMeasureDeposesNoCoordinator` at one site fails with 6 of 30 other seeds and leads, and with 7 after the fix,
+because a chained anchor has aged by a slow sync when its header arrives.

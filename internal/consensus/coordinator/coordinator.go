@@ -128,9 +128,10 @@ func (c *Coordinator) chooseTime(median, clock int64, rule safety.TimeRule) (tim
 	// On a local network this member forms the certificates itself, so its samples omit the queues that a header passes.
 	if !m.IsLocalNetwork || m.GetQueueingDelay() <= m.ScalePeriod(0.5) {
 		slotEnd := m.Verifier.ComputeSlotStart(median) + int64(m.GetParameters().PeriodMillis) - 1
+		slotEnd = max(slotEnd, rule.SlotStartUnixMillis+rule.LeadWindowMillis)
 		freshTime = max(minFreshTime, min(freshTime, slotEnd))
 	}
-	return max(m.Verifier.ComputeNextSlotStart(m.Tip.Header), median, min(freshTime, median+rule.AllowanceMillis))
+	return max(m.Verifier.ComputeNextSlotStart(m.Tip.Header), median, min(freshTime, rule.GetLatestTime(median, clock)))
 }
 
 // estimateProposalDelay returns how long a proposal takes to a quorum while this member lacks CPU time, and otherwise at most 0.

@@ -72,6 +72,10 @@ func (m *Member) buildTimeRule(attempt uint64) safety.TimeRule {
 	// Anchors are a round trip old when their header arrives.
 	rule.AllowanceMillis = max(rule.AllowanceMillis, m.quorumRoundTrip.Milliseconds())
 	rule.SlotStartUnixMillis, rule.LeadMillis = m.Verifier.ComputeNextSlotStart(m.Tip.Header), m.GetLeadLimit().Milliseconds()
+	if m.IsPipelined && attempt == 1 {
+		// The anchors are a lead old however late the coordinator is. Without this window, a stalled one could propose only a stale time.
+		rule.LeadWindowMillis = int64(m.GetParameters().PeriodMillis) - 1
+	}
 	return rule
 }
 

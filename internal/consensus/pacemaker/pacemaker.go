@@ -109,6 +109,9 @@ type Pacemaker struct {
 	timeouts
 	// complaint is that of the latest complaint certificate.
 	complaint protocol.Complaint
+	// skippedPreparedRound is the latest round that this member skipped, and then left on its prepare certificate.
+	// needlessRepeatRound is the latest round after such a one that was committed nonetheless.
+	skippedPreparedRound, needlessRepeatRound uint64
 	// failedRound is the latest round that this member skipped although its coordinator was linked.
 	failedRound uint64
 }
@@ -125,7 +128,7 @@ func (p *Pacemaker) StartRound() {
 	case ended.Type == protocol.TypePrepare:
 		p.notePrepared(ended.Round)
 		if p.NoteRequested(protocol.TypeCommit, ended.Round); p.HasSkipped(ended.Round) {
-			p.prematureSkipBatch = m.Head.Header.Batch + 1
+			p.prematureSkipBatch, p.skippedPreparedRound = m.Head.Header.Batch+1, ended.Round
 		}
 	case ended.Type == protocol.TypeSkip:
 		// Every genesis skips rounds.
@@ -166,7 +169,13 @@ func (p *Pacemaker) getCommitDeadline() time.Duration {
 // It is false once this member has given up that round or the current one.
 func (p *Pacemaker) ExpectsCommit() bool {
 	round := p.member.Round - 1
-	return p.skip.round < round && p.complaint.Round != round
+	return p.skip.round <= round && !p.hasGivenUp(round) && p.complaint.Round != round
+}
+
+// hasGivenUp reports whether this member has skipped round, unless it began that round with a needless repeat, which may have caused
+// the skip vote. If that vote ended the commit wait, another needless repeat would follow in every round, and never a commit vote.
+func (p *Pacemaker) hasGivenUp(round uint64) bool {
+	return p.HasSkipped(round) && p.needlessRepeatRound != round
 }
 
 // IsCommitWaitOver applies rule 1.
@@ -174,7 +183,7 @@ func (p *Pacemaker) IsCommitWaitOver() bool {
 	if growth := p.member.GetTimeoutExtension() - p.extension; growth > 0 && !p.hasCommitWaitEnded {
 		p.commitWaitEndsAt, p.extension = p.commitWaitEndsAt+2*growth, p.extension+growth
 	}
-	if !p.isAwaitingCommit() || p.HasSkipped(p.member.FindJustification().MissingRound) || p.isOnlyCollectorLost() {
+	if !p.isAwaitingCommit() || p.hasGivenUp(p.member.FindJustification().MissingRound) || p.isOnlyCollectorLost() {
 		p.commitWaitEndsAt = min(p.commitWaitEndsAt, p.member.Now.Monotonic)
 	}
 	p.hasCommitWaitEnded = p.member.HasReached(p.commitWaitEndsAt)

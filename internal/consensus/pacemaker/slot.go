@@ -44,6 +44,9 @@ func (p *Pacemaker) StartBatch(holdEndsAt time.Duration) {
 // RecordHead follows a new head, after MeasureHead and before StartBatch.
 func (p *Pacemaker) RecordHead() {
 	p.Slot.committedAt, p.parentSlot = min(p.Slot.committedAt, p.member.Now.Monotonic), Slot{}
+	if head := p.member.Head.Certificate; head != nil && p.member.IsPipelined && head.VoteRound == p.skippedPreparedRound {
+		p.needlessRepeatRound = head.VoteRound + 1
+	}
 }
 
 // GetUncommittedSlot returns the slot of the first batch that RecordHead has not followed.

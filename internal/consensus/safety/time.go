@@ -29,8 +29,9 @@ type TimeRule struct {
 	// AllowanceMillis is how far the time may lie after the median of its anchors.
 	// It makes progress independent of the network's delay, and has no effect on the bound.
 	AllowanceMillis int64
-	// SlotStartUnixMillis is the earliest time that the header may have. Only that time may lie a further LeadMillis after the anchors.
-	SlotStartUnixMillis, LeadMillis int64
+	// SlotStartUnixMillis is the earliest time that the header may have. Only the times
+	// up to LeadWindowMillis after it may lie a further LeadMillis after the anchors.
+	SlotStartUnixMillis, LeadWindowMillis, LeadMillis int64
 }
 
 // NewTimeRule returns the rule of a batch's attempt, counted from 1, on a network with roundTrip.
@@ -76,8 +77,25 @@ func (rule TimeRule) FitsMedian(proposed, median int64) bool {
 	return median <= proposed && IsAtMostAfter(proposed, median, rule.AllowanceMillis+rule.getLeadMillis(proposed))
 }
 
+// IsPostdated reports whether proposed fits anchor only through the lead window, although clock, which was read
+// as the proposal arrived, shows that it is not late. A faulty coordinator could otherwise delay every batch by most of its slot.
+func (rule TimeRule) IsPostdated(proposed, anchor, clock int64) bool {
+	rule.LeadWindowMillis = 0
+	return !rule.FitsAnchor(proposed, anchor) && !IsAtMostAfter(proposed, clock, rule.AllowanceMillis+rule.MaxErrorMillis/2)
+}
+
+// GetLatestTime returns the latest time that fits median, and that is not postdated for voters whose clocks show about clock.
+func (rule TimeRule) GetLatestTime(median, clock int64) (unixMillis int64) {
+	unixMillis = median + rule.AllowanceMillis
+	latestWithLead := min(unixMillis+rule.LeadMillis, clock+rule.AllowanceMillis, rule.SlotStartUnixMillis+rule.LeadWindowMillis)
+	if rule.FitsMedian(latestWithLead, median) {
+		return max(unixMillis, latestWithLead)
+	}
+	return unixMillis
+}
+
 func (rule TimeRule) getLeadMillis(proposed int64) int64 {
-	if proposed != rule.SlotStartUnixMillis {
+	if proposed < rule.SlotStartUnixMillis || !IsAtMostAfter(proposed, rule.SlotStartUnixMillis, rule.LeadWindowMillis) {
 		return 0
 	}
 	return rule.LeadMillis

@@ -221,8 +221,11 @@ func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 	slowest, fastest := current.minOrigin.Add(m.Now.Monotonic), current.maxOrigin.Add(m.Now.Monotonic)
 	remaining := time.UnixMilli(proposed - max(rule.GetMaxAdvanceMillis(proposed), min(rule.MaxErrorMillis, v.keptAdvanceMillis))).Sub(slowest)
 	if !current.isFresh {
-		switch anchor := current.Anchor.TimeUnixMillis; {
-		case rule.FitsAnchor(proposed, min(anchor, slowest.UnixMilli())) && rule.IsFresh(proposed, max(anchor, fastest.UnixMilli())):
+		anchor := current.Anchor.TimeUnixMillis
+		fitsAnchor := rule.FitsAnchor(proposed, min(anchor, slowest.UnixMilli())) &&
+			!rule.IsPostdated(proposed, min(anchor, slowest.UnixMilli()), slowest.UnixMilli())
+		switch {
+		case fitsAnchor && rule.IsFresh(proposed, max(anchor, fastest.UnixMilli())):
 		case proposed == rule.SlotStartUnixMillis && !safety.IsAtMostAfter(proposed, clock, rule.GetMaxSpan()),
 			!safety.IsAtMostAfter(proposed, clock, rule.MaxErrorMillis+m.GetMaxAllowanceMillis()):
 			// No delay explains a time from the future, except that a coordinator postdates a late header by up to its own allowance.

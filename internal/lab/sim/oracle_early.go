@@ -12,9 +12,13 @@ import (
 const PropertyNeverEarly Property = "never early"
 
 // getLead returns how much earlier the anchors of header may be, because it is dated at the first slot after its parent.
+// A first attempt of the pipelined round may have any time in that slot.
 func (o *oracle) getLead(header *protocol.Header) time.Duration {
-	parent := o.proposals[header.ParentHash]
-	if parent == nil || header.TimeUnixMillis != o.verifiers[header.MemberSetHash].ComputeNextSlotStart(parent.header) {
+	parent, verifier, timeUnixMillis := o.proposals[header.ParentHash], o.verifiers[header.MemberSetHash], header.TimeUnixMillis
+	if o.simulation.scenario.IsPipelined && header.Round == header.ParentRound+1 {
+		timeUnixMillis = verifier.ComputeSlotStart(timeUnixMillis)
+	}
+	if parent == nil || timeUnixMillis != verifier.ComputeNextSlotStart(parent.header) {
 		return 0
 	}
 	if o.simulation.scenario.IsPipelined {
