@@ -67,4 +67,7 @@ Second roots lower the median, and hardly the p99, which belongs to the most dis
 - A faulty coordinator that holds the lead at its limit keeps its role. Members could complain of a lead far above their own commit phases.
 - A coordinator receives about six copies of each anchor. Withholding the retransmissions of one that was sent a round ahead cut them from 425 to 305 a slot at 102 members,
   but under both losses the wait's p99 rose from 381 to 447 ms in one simulated run, so that was dropped.
+- **The busiest firm refuses requests at peak load.** On 60 machines with a third silent and stalls, 2.7% of all requests got 503, all on one machine, in 26 of 50 s.
+  A request waits up to 1.4 s, so that firm's 3,750 a second need 5,250 waiting ones, and its bursts about 10,900. The limit is 5,120. This is inferred from the rates, since the history lacks the refusals' text.
+  A waiting HTTP/1.1 connection takes 33 KiB of the [clients' 400 MiB](api-memory.md), so enough of them need about 500 MiB, or a wait without a goroutine. Neither was tried.
 - Sets above 384 members send no second roots.
