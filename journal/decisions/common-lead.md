@@ -62,6 +62,25 @@ The header covers both roots, because an audit needs that of each selected ancho
 
 Second roots lower the median, and hardly the p99, which belongs to the most distant members.
 
+A longer lead gains nothing more. With `-stall-interval 700ms` and three seeds of 120 slots, a margin on each sample gave:
+
+| Margin | Lead | Served, % | Wait | Time request |
+| --- | --- | --- | --- | --- |
+| **0** | 564 / 627 | 99.4 | 230 / 468 | 960 / 1,405 |
+| 40 | 646 / 733 | 99.6 | 227 / 462 | 1,050 / 1,505 |
+| 80 | 703 / 750 | 97.5, with one retried batch | 230 / 922 | 1,098 / 1,741 |
+
+## On separate machines
+
+`worst-day-silent` with 300 members on 60 machines, in the pipelined round of version 3. Each row is one run of 100 slots, and the builds also differ by a quarter of an hour of other commits.
+
+| Lead | Anchor | Prepare certificate | Served, % | Wait | Floor | Time request p99 | Final seal p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| constant | -400 | 117 | 96.0 | 342 / 572 | 198 / 332 | 1,409 | 1,562 |
+| adaptive, with second roots | -569 | -9 | 99.85 | 248 / 431 | 203 / 340 | 1,376 | 1,428 |
+
+The median prepare vote now leaves at -248, when the time bound first allows it, and its phase takes 240 ms. So the time bound limits the round there, and no longer the lead.
+
 ## Open
 
 - A faulty coordinator that holds the lead at its limit keeps its role. Members could complain of a lead far above their own commit phases.
