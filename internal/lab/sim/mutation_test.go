@@ -80,8 +80,10 @@ func TestMutationsAreDetected(t *testing.T) {
 			if mutated.directedTest == "" {
 				seed, err := strconv.ParseUint(match[1], 10, 64)
 				require.NoError(t, err)
-				_, err = New(selected.drawPipelining(selected.generateScenario(seed))).Run()
-				require.NoError(t, err, "seed=%d also fails without the mutation", seed)
+				for _, scenario := range selected.listScenarios(seed) {
+					_, err = New(scenario).Run()
+					require.NoError(t, err, "seed=%d also fails without the mutation", seed)
+				}
 			}
 		})
 	}

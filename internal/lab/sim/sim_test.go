@@ -90,6 +90,18 @@ func (selected selection) generateScenario(seed uint64) Scenario {
 	return scenario
 }
 
+// listScenarios returns the scenario of seed, and also its pipelined variant if the seed draws one. -pipelined leaves only that.
+func (selected selection) listScenarios(seed uint64) (scenarios []Scenario) {
+	scenario := selected.generateScenario(seed)
+	if !scenario.IsPipelined {
+		scenarios = append(scenarios, scenario)
+	}
+	if variant := selected.drawPipelining(selected.generateScenario(seed)); variant.IsPipelined {
+		scenarios = append(scenarios, variant)
+	}
+	return scenarios
+}
+
 // runSeeds runs the generated scenarios in parallel, and starts no more after a failure if -failfast is set.
 func runSeeds(t *testing.T, firstSeed, seedCount uint64, selected selection) {
 	slowtest.SkipIfShort(t)
@@ -102,30 +114,32 @@ func runSeeds(t *testing.T, firstSeed, seedCount uint64, selected selection) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	isFailFast := flag.Lookup("test.failfast").Value.String() == "true"
 	for seed := firstSeed; seed < firstSeed+seedCount && (!isFailFast || !t.Failed()); seed++ {
-		workers.Go(func() error {
-			scenario := selected.drawPipelining(selected.generateScenario(seed))
-			simulation := New(scenario)
-			if *isTraced {
-				simulation.Trace = os.Stdout
-			}
-			result, err := simulation.Run()
-			if err != nil && (!*isSafetyOnly || simulation.violation.Property != PropertyProgress) {
-				t.Errorf("seed=%d: %v\nscenario: %+v\nreplay: go test ./internal/lab/sim -run %s -seed %d -seeds 1 %s -trace-events",
-					seed, err, scenario, t.Name(), seed, strings.Join(selected.formatFlags(), " "))
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for name, count := range result.Counts {
-				totals[name] += count
-			}
-			recoveryTimes = append(recoveryTimes, result.RecoveryTime)
-			return nil
-		})
+		for _, scenario := range selected.listScenarios(seed) {
+			workers.Go(func() error {
+				simulation := New(scenario)
+				if *isTraced {
+					simulation.Trace = os.Stdout
+				}
+				result, err := simulation.Run()
+				if err != nil && (!*isSafetyOnly || simulation.violation.Property != PropertyProgress) {
+					t.Errorf("seed=%d: %v\nscenario: %+v\nreplay: go test ./internal/lab/sim -run %s -seed %d -seeds 1 %s -trace-events",
+						seed, err, scenario, t.Name(), seed, strings.Join(selected.formatFlags(), " "))
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for name, count := range result.Counts {
+					totals[name] += count
+				}
+				recoveryTimes = append(recoveryTimes, result.RecoveryTime)
+				return nil
+			})
+		}
 	}
 	require.NoError(t, workers.Wait())
 	slices.Sort(recoveryTimes)
 	count := len(recoveryTimes)
-	summary := fmt.Sprintf("seedCount=%d recoveryTime: p50=%s p99=%s max=%s", count, recoveryTimes[count/2], recoveryTimes[count*99/100], recoveryTimes[count-1])
+	summary := fmt.Sprintf("scenarioCount=%d recoveryTime: p50=%s p99=%s max=%s",
+		count, recoveryTimes[count/2], recoveryTimes[count*99/100], recoveryTimes[count-1])
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		summary += fmt.Sprintf("\n%10d %s", totals[name], name)
 	}
