@@ -145,6 +145,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Reviews by models that had not written the code](decisions/independent-review.md)
 - [Review of the tests that changed since 24168be](decisions/review-changed-tests.md)
 - [Review of the checks that changed after a5c6ce3f](decisions/review-after-a5c6ce3f.md)
+- [Review of the checks that changed after 981e2424](decisions/review-after-981e2424.md)
 - [Review of the early round and its tests](decisions/review-early-round.md)
 - [Attack tests under the default lead](decisions/tests-with-lead.md)
 - [Promises weakened after commit 0fbfac0](decisions/weakened-promises.md)
