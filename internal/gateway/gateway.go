@@ -339,12 +339,13 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	gateway.server.FetchProof, gateway.server.Entries = fetcher.FetchProof, services.Queue
 	services.RegisterGauges()
 	gateway.server.SetStartError(errors.New("reading the final keys from the stored batches"))
+	refuseNewKeys := services.Queue.RefuseNewKeys
 	if config.HasLanes {
 		driver, err := gateway.startLanes(ctx)
 		if err != nil {
 			return err
 		}
-		streamReader.Lanes = driver
+		streamReader.Lanes, refuseNewKeys = driver, driver.RefuseNewKeys
 	} else {
 		gateway.startRuns(ctx)
 	}
@@ -353,7 +354,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
 	services.Goroutines.Go(func() { services.Peers.StoreRecords(ctx) })
 	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
-	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
+	services.Goroutines.Go(func() { gateway.watchMembership(ctx, refuseNewKeys) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
 	if runRole := config.Testing.RunExtraRole; runRole != nil {
 		services.Goroutines.Go(func() { runRole(ctx, services) })

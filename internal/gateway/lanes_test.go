@@ -373,6 +373,34 @@ func TestLeaverDoesNotCallEntriesOfItsLastChunksDropped(t *testing.T) {
 		require.Empty(c, leaver.callAPI(http.MethodGet, "/v1/queue", nil, &page))
 		require.Equal(c, document.EntryUndecided, page.Status)
 		require.Contains(c, c.firms[0].listFinalKeys(leaver.member), page.Entries[0].Key)
+		c.requireProblem(document.ProblemNotFinal, leaver.startPost(c.Context(), "", page.Entries[:1]))
+	})
+}
+
+func TestOnlyActiveGatewayOfLeaverRefusesKeyPermanently(t *testing.T) {
+	const handoverBatch = 48
+	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
+	editParameters := func(parameters *protocol.Parameters) { parameters.EpochLength = handoverBatch / 2 }
+	runLanes(t, clusterOptions{memberCount: 5, edits: edits, editParameters: editParameters}, func(c *cluster) {
+		active, standby := c.firms[4], c.firms[4].addGateway(c.TempDir())
+		c.startAndWait(c.firms...)
+		standby.startGateway()
+		require.NoError(c, c.chain.latest.WaitForValue(c.Context(), handoverBatch/2))
+		time.Sleep(period * 9 / 10)
+		require.Empty(c, active.postNewEntries(1, 1))
+		c.waitUntil("the member leaves", func() bool { return active.getStatus().State == document.GatewayLeaving })
+		require.Equal(c, document.ProblemMemberLeaving, active.postNewEntries(1, 1))
+		require.Equal(c, document.GatewayCatchingUp, standby.getStatus().State)
+		_, problem := standby.postEntries(active.acknowledged...)
+		require.Equal(c, document.ProblemCatchingUp, problem)
+
+		time.Sleep(4 * period)
+		active.stopGateway()
+		c.waitUntil("the standby is active", func() bool { return standby.getStatus().State == document.GatewayLeaving })
+		answer, _ := standby.postEntries(active.acknowledged...)
+		require.Equal(c, document.EntryFinal, answer.Entries[0].Status)
+		_, problem = standby.postEntries(buildEntries("new", 1, 1)...)
+		require.Equal(c, document.ProblemMemberLeaving, problem)
 	})
 }
 

@@ -7,25 +7,26 @@ import (
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/queue"
 )
 
 // watchMembership closes the queue once a header names a member set without the member, and reports what is still pending after its last run.
-func (gateway *gateway) watchMembership(ctx context.Context) {
+func (gateway *gateway) watchMembership(ctx context.Context, refuseNewKeys func(reason error)) {
 	for batch := range gateway.Chain.IterateLatest(ctx) {
 		handoverBatch, err := gateway.findLastMemberBatch(ctx, batch)
 		if gateway.ReportFailure(core.OperationNode, err); handoverBatch == 0 {
 			continue
 		}
 		lastRunBatch := handoverBatch - uint64(batch.Parameters.SealLag)
-		gateway.Queue.RefuseNewKeys(fmt.Errorf("%w: member=%d is in no member set after batch %d", core.ErrMemberLeaving, gateway.Member, handoverBatch))
+		refuseNewKeys(fmt.Errorf("%w: member=%d is in no member set after batch %d", core.ErrMemberLeaving, gateway.Member, handoverBatch))
 		gateway.LastRunBatch.Store(&lastRunBatch)
 		gateway.Logger.Warn("the member leaves, so the gateway refuses new entries", "last_run_batch", lastRunBatch, "pending_count", len(gateway.Queue.GetSnapshot().Pending))
 		if gateway.Batches.WaitForBatch(ctx, lastRunBatch) != nil {
 			return
 		}
 		if gateway.HasLanes {
-			gateway.Queue.EndWaits(fmt.Errorf("%w: only another member's stream shows which of its entries batches %d to %d have delivered",
-				core.ErrMemberLeaving, lastRunBatch+1, handoverBatch))
+			gateway.Queue.EndWaits(fmt.Errorf("%w: the member has left, and only another member's stream shows what batches %d to %d have delivered",
+				queue.ErrNotPending, lastRunBatch+1, handoverBatch))
 			return
 		}
 		gateway.Queue.EndWaits(fmt.Errorf("%w: batch %d was the last that could deliver its entries", core.ErrMemberLeaving, lastRunBatch))

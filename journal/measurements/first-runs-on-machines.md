@@ -6,6 +6,7 @@ One host cannot run 300 members at peak load, nor 300 gateways. So only separate
 
 1. Does the pipelined round serve the worst day at 300 members, beside commit 981e2424, and where does its time go?
 2. Do lanes carry the record day's 25,000 entries a second at six sites, and what limits them at 300 firms?
+3. Which of a gateway's frames, syncs and signatures cost its processor time on a real network, and how far do fewer relay frames move the limit at 300 firms?
 
 ## Method
 

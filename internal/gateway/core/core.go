@@ -102,6 +102,8 @@ func (services *Services) GetState() string {
 		return document.GatewayLeft
 	case services.IsSuperseded.Load() && !services.AwaitsPredecessor.Load():
 		return document.GatewaySuperseded
+	case lastRunBatch != nil && services.HasLanes && services.OrderRefusal.Load() != nil:
+		return document.GatewayCatchingUp
 	case lastRunBatch != nil && services.HasPassedFence() && !services.AwaitsPredecessor.Load():
 		return document.GatewayLeaving
 	case services.CheckProgress() != nil:

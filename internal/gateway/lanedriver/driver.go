@@ -77,6 +77,8 @@ type Driver struct {
 	unsyncedIDs map[protocol.Hash]bool
 	owner       ownerState
 	final       finalState
+	// activeRefusal is that of RefuseNewKeys, or nil.
+	activeRefusal error
 }
 
 // New returns a driver, and registers its protocols with the peers of services, whose stores are open.

@@ -36,6 +36,17 @@ func (driver *Driver) IsStandby() bool {
 	return driver.owner.role.Phase == rules.Standby
 }
 
+// RefuseNewKeys makes reason, which is permanent, the answer to a new key whenever the gateway is active.
+// In any other role a key that is new to the gateway may be in a chunk of an earlier process, and still become final.
+func (driver *Driver) RefuseNewKeys(reason error) {
+	driver.mutex.Lock()
+	defer driver.mutex.Unlock()
+	driver.activeRefusal = reason
+	if driver.owner.role.Phase == rules.Active {
+		driver.Queue.RefuseNewKeys(reason)
+	}
+}
+
 // changeRole fails every waiting request, because a later generation must not deliver an entry whose predecessor an earlier one has lost.
 // The caller holds mutex.
 func (driver *Driver) changeRole(role rules.Role) {
@@ -46,11 +57,9 @@ func (driver *Driver) changeRole(role rules.Role) {
 	}
 	driver.OrderRefusal.Store(&refusal)
 	driver.IsSuperseded.Store(isSuperseded)
-	// A member that leaves keeps that refusal.
-	isLeaving := driver.LastRunBatch.Load() != nil
-	if isSuperseded && !isLeaving {
+	if isSuperseded {
 		driver.Queue.RefuseNewKeys(core.ErrSuperseded)
-	} else if !isLeaving {
+	} else {
 		driver.Queue.RefuseNewKeys(fmt.Errorf("%w: %w", core.ErrNoLane, refusal))
 	}
 	driver.Queue.DiscardPending()
@@ -60,9 +69,7 @@ func (driver *Driver) changeRole(role rules.Role) {
 	}
 	driver.owner = ownerState{role: role, closedSequence: cursor, countedSequence: cursor}
 	if role.Phase == rules.Active {
-		if !isLeaving {
-			driver.Queue.RefuseNewKeys(nil)
-		}
+		driver.Queue.RefuseNewKeys(driver.activeRefusal)
 		driver.OrderRefusal.Store(nil)
 	}
 }
