@@ -23,8 +23,10 @@ import (
 const (
 	announcementPrefixSize = 8 + 4 + 4
 	relayPrefixSize        = 4 + 8 + 4
-	// relayInterval is the least time between two groups of relayed shards, each of which costs every member a frame.
-	relayInterval = 25 * time.Millisecond
+	// Each group of relayed shards costs a frame for every member. Groups are minRelayInterval apart, and further
+	// in a set for which that would exceed maxRelayFramesPerSecond.
+	minRelayInterval        = 25 * time.Millisecond
+	maxRelayFramesPerSecond = 3000
 	// relayFrameSize is the size from which a relay frame takes no further shard.
 	relayFrameSize = 256 << 10
 	// retention is the time for which the shards of a message wait for the others.
@@ -124,7 +126,8 @@ func (broadcaster *Broadcaster) RunRelay(ctx context.Context) {
 			broadcaster.deleteExpired(now.Add(-retention))
 		case <-broadcaster.hasRelays:
 			broadcaster.sendRelays()
-			channels.WaitForDelay(ctx, relayInterval)
+			memberCount := len(broadcaster.options.GetLatestMemberSet().Members)
+			channels.WaitForDelay(ctx, max(minRelayInterval, time.Duration(memberCount)*time.Second/maxRelayFramesPerSecond))
 		}
 	}
 	broadcaster.mutex.Lock()

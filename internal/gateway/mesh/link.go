@@ -23,8 +23,6 @@ const (
 	writeBufferSize = 64 << 10
 	minDialDelay    = 50 * time.Millisecond
 	maxDialDelay    = time.Second
-	// idleCheckInterval is the time after which an idle connection to a replaced gateway is closed.
-	idleCheckInterval = time.Second
 )
 
 // maxQueuedSizes is in bytes, for each class. An empty queue takes a frame of any size.
@@ -130,7 +128,7 @@ func (link *link) useConnection(ctx context.Context, connection Connection) {
 	link.isConnected.Store(true)
 	defer link.isConnected.Store(false)
 	output, authorization := &pacedWriter{ctx, connection, link.mesh, link.class}, authorizationCache{connection: connection}
-	idleChecks := time.NewTicker(idleCheckInterval)
+	idleChecks := time.NewTicker(authorizationInterval)
 	defer idleChecks.Stop()
 	for link.writeFrames(output, &authorization) == nil {
 		select {

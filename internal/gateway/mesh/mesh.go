@@ -33,7 +33,7 @@ func (class Class) String() string { return [classCount]string{"control", "bulk"
 const (
 	frameHeaderSize = 5
 	// authorizationInterval is the time for which a connection can outlast the record of its TLS key.
-	authorizationInterval = 100 * time.Millisecond
+	authorizationInterval = time.Second
 )
 
 // Frame is immutable, so that the queues of all peers can share it.
