@@ -66,6 +66,24 @@ The steps are cumulative, and were not measured alone. Before the second row, ch
 
 Where `L` is the limit, one firm alone gets 99.7% of it at twice that load, and a firm below its share keeps its full rate.
 
+## Busy processors
+
+On 60 machines with five firms each, 73 of 79 batches were void and 6 entries a second final. A cut was timed for its deadline without slack, and nothing reacted to a void batch.
+The rate control could not help: it limits bytes, while a small chunk costs five frames and a signature at every gateway.
+
+Simulated with one serial processor for each of 25 gateways, all posting, at a round trip of 265 ms and `seal_lag` 3. One seed, 118 batches; the three changes were measured together.
+
+| Time for a frame | Before: void; p99 | Earlier cuts, longer slots, certificates only to leaders |
+| --- | --- | --- |
+| 0.5 ms | 0; 1.45 s | 0; 1.45 s |
+| 3 ms | 0; 1.55 s | 4; 2.2 s |
+| 4 ms | all | 15; 4.9 s, at the full rate |
+| 7 ms | all | 13; 6.0 s, at the full rate |
+| 9 ms | all | all: the cut's own frames exceed its deadline |
+
+On real processes, 12 firms at six emulated sites shared 3 cores of a busy host. In single runs of 50 batches, the void ones fell from 29 to 7 at 15,000 entries a second,
+and from 37 to 17 at 40,000. The final rates rose only from 4,000 to 5,200, and from 2,100 to 2,900, so this is no proof that throughput holds.
+
 ## Found by the simulation
 
 An owner replaced its collection every 24 batches to keep the tip fresh, which restarted a timeout that slow samples had raised above that. It never repeated a lost chunk.

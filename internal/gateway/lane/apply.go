@@ -9,6 +9,8 @@ import (
 // Outcome is the effect of one batch on the lanes. It is immutable.
 type Outcome struct {
 	Batch uint64
+	// IsVoid is set if the batch has no cut.
+	IsVoid bool
 	// Lanes is the state after Batch.
 	Lanes Lanes
 	// Delivered lists the chunks in the order of the stream.
@@ -37,7 +39,7 @@ func CollectChain(tip *Tip, baseHeight uint64, findHeader HeaderFinder) (chain [
 // ApplyCut returns the outcome of the batch after lanes, which has set and the sealed cut. cut is nil if the batch is void or holds runs.
 // It verifies nothing, because an honest storer has checked every sealed cut. isComplete is false if findHeader lacks a header.
 func ApplyCut(lanes Lanes, set *protocol.MemberSet, batch uint64, cut *Cut, findHeader HeaderFinder) (outcome *Outcome, isComplete bool) {
-	outcome = &Outcome{Batch: batch, Lanes: copyLanes(lanes, set)}
+	outcome = &Outcome{Batch: batch, IsVoid: cut == nil, Lanes: copyLanes(lanes, set)}
 	if cut == nil {
 		return outcome, true
 	}

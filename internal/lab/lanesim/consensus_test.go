@@ -25,6 +25,7 @@ type consensus struct {
 type batch struct {
 	number uint64
 	leader protocol.MemberID
+	time   time.Duration
 	// A sealed batch has a cut or runs.
 	cut  *lane.Cut
 	runs []*entry.Run
@@ -86,7 +87,7 @@ func (w *world) isRunBatch(number uint64) bool {
 
 func (w *world) certifyBatch() {
 	number := w.getLatestBatch() + 1
-	certified := &batch{number: number, leader: drawElement(w, w.findVerifier(number).MemberSet.Members).ID}
+	certified := &batch{number: number, time: w.now, leader: drawElement(w, w.findVerifier(number).MemberSet.Members).ID}
 	w.batches = append(w.batches, certified)
 	if w.isRunBatch(number) {
 		certified.runs = []*entry.Run{w.buildRun()}
@@ -174,7 +175,7 @@ func (w *world) disperseCut(leader *process, number uint64, cut *lane.Cut) {
 			d.storers = append(d.storers, member.ID)
 		}
 		for _, storer := range w.listReceivers(member.ID) {
-			w.transmit(leader, storer, 0, func() {
+			checkCut := func() {
 				decoded := new(lane.Cut)
 				if err := codec.Decode(encoded, decoded); err != nil {
 					w.reportViolation("encoding", "%v", err)
@@ -182,7 +183,12 @@ func (w *world) disperseCut(leader *process, number uint64, cut *lane.Cut) {
 				}
 				storer.dispersals[decoded] = d
 				storer.machine.CheckCut(w.now, number, decoded)
-			})
+			}
+			receiveCut := checkCut
+			if w.frameTime > 0 {
+				receiveCut = func() { w.schedule(w.roundTrip/4, func() { storer.useProcessor(w.memberCount, checkCut) }) }
+			}
+			w.transmit(leader, storer, 0, receiveCut)
 		}
 	}
 }
@@ -192,7 +198,8 @@ func (w *world) signCut(storer *process, d *dispersal) {
 		if !slices.Contains(d.storers, storer.member) {
 			d.storers = append(d.storers, storer.member)
 		}
-		if len(d.storers) >= w.getThreshold() && d.batch.finalBatch == 0 && d.batch.cut == nil {
+		isLate := w.frameTime > 0 && w.now > d.batch.time+w.getParameters(d.batch.number).ComputeSealSchedule().Window+w.roundTrip/2
+		if len(d.storers) >= w.getThreshold() && !isLate && d.batch.finalBatch == 0 && d.batch.cut == nil {
 			d.batch.cut = d.cut
 		}
 	})

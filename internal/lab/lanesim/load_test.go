@@ -92,3 +92,22 @@ func TestLiarsLeaveHonestFirmsTheirShares(t *testing.T) {
 		require.Greater(t, slices.Min(result.finalRates), rate*9/10)
 	}
 }
+
+// A slot costs each of the 25 gateways about 100 frames, so their processors are saturated from 5 ms a frame on.
+func TestOverloadOfProcessorsCostsLatencyOnly(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const memberCount, entriesPerSecond, entryWeight = 25, 10, 300
+	maxLatencies := map[time.Duration]time.Duration{time.Millisecond: 2 * time.Second, 7 * time.Millisecond: 10 * time.Second}
+	for frameTime, maxLatency := range maxLatencies {
+		w := newWorld(scenario{memberCount: memberCount, sealLag: 3, batchMiB: 20, roundTrip: 265 * time.Millisecond, frameTime: frameTime})
+		for member := range protocol.MemberID(memberCount) {
+			w.addClient(member, entryWeight).postSteadily(entriesPerSecond * entryWeight)
+		}
+		w.runUntil(30*time.Second, nil)
+		w.latencies = nil
+		w.runUntil(60*time.Second, nil)
+		require.NoError(t, w.violation)
+		require.Greater(t, len(w.latencies), 60*memberCount*entriesPerSecond*9/10, "frameTime=%s", frameTime)
+		require.Less(t, slices.Max(w.latencies), maxLatency, "frameTime=%s", frameTime)
+	}
+}

@@ -136,8 +136,8 @@ func TestMutationsAreDetected(t *testing.T) {
 		t.Run(mutated.name, func(t *testing.T) {
 			t.Parallel()
 			binaryPath := mutant.BuildTestBinary(t, mutant.ApplySubstitutions(t, mutated.name, mutated.substitutions), ".")
-			command := exec.CommandContext(t.Context(), binaryPath, "-test.run=^TestRandomHistories$", "-seeds="+mutationSeedCount)
-			output, err := command.CombinedOutput()
+			arguments := []string{"-test.run=^TestRandomHistories$", "-seeds=" + mutationSeedCount, "-properties=" + mutated.properties}
+			output, err := exec.CommandContext(t.Context(), binaryPath, arguments...).CombinedOutput()
 			require.Error(t, err, "the simulation passed without this rule")
 			match := violationPattern.FindStringSubmatch(string(output))
 			require.NotNil(t, match, "expected a violation in the output:\n%s", output)

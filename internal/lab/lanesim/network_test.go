@@ -37,9 +37,17 @@ func (w *world) transmit(sender, receiver *process, bulkSize int, receive func()
 			receiver.linkFreeTime = max(receiver.linkFreeTime, w.now) + time.Duration(bulkSize)*time.Second/time.Duration(w.downlinkBytesPerSecond)
 			receiver.schedule(receiver.linkFreeTime-w.now, receive)
 		})
+	case w.frameTime > 0:
+		w.schedule(delay, func() { receiver.useProcessor(1, receive) })
 	default:
 		receiver.schedule(delay, receive)
 	}
+}
+
+// useProcessor calls handleFrames after the earlier work of p and that for frameCount frames.
+func (p *process) useProcessor(frameCount int, handleFrames func()) {
+	p.processorFreeTime = max(p.processorFreeTime, p.w.now) + time.Duration(frameCount)*p.w.frameTime
+	p.schedule(p.processorFreeTime-p.w.now, handleFrames)
 }
 
 // sendMessage sends message from member from, which is a liar if sender is nil.

@@ -52,7 +52,9 @@ func (w *world) startOracle() {
 func (w *world) getFinalState() *stream.State { return &w.records[len(w.records)-1].state }
 
 // isCalm reports whether the run has no faults but lies.
-func (w *world) isCalm() bool { return w.lastFaultBatch == 0 && w.downlinkBytesPerSecond == 0 }
+func (w *world) isCalm() bool {
+	return w.lastFaultBatch == 0 && w.downlinkBytesPerSecond == 0 && w.frameTime == 0
+}
 
 // applyBatch is what a gateway's reader does with the outcome of a final batch.
 func (w *world) applyBatch(state *stream.State, applied *lane.Outcome, chunks []*lane.Chunk) (stream.State, []entry.Delivery) {

@@ -58,8 +58,8 @@ type process struct {
 	role        rules.Role
 	isStopped   bool
 	pausedUntil time.Duration
-	// timerTime is that of the last scheduled timeout. linkFreeTime and diskFreeTime end the queued transfers and batch records.
-	timerTime, linkFreeTime, diskFreeTime time.Duration
+	// timerTime is that of the last scheduled timeout. The others end the queued transfers, batch records and frames.
+	timerTime, linkFreeTime, diskFreeTime, processorFreeTime time.Duration
 
 	// knownBatch is the latest that the machine has, and passedBatches holds the final ones that it has.
 	knownBatch    uint64

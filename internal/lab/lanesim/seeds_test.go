@@ -3,6 +3,7 @@ package lanesim
 import (
 	"flag"
 	"math/rand/v2"
+	"regexp"
 	"testing"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 var (
 	seedCount = flag.Uint64("seeds", 60, "the number of random histories")
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first random history")
+	// One defect can violate several properties, and a history ends at the first.
+	properties = flag.String("properties", ".*", "a regular expression for the properties whose violation fails TestRandomHistories")
 )
 
 const historyBatchCount = 120
@@ -57,10 +60,12 @@ func runHistory(seed uint64) *world {
 func TestRandomHistories(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	var total statistics
-	finalCount := 0
+	finalCount, isReported := 0, regexp.MustCompile("violation of ("+*properties+") at ")
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		w := runHistory(seed)
-		require.NoError(t, w.violation, "%+v", w.scenario)
+		if w.violation != nil && isReported.MatchString(w.violation.Error()) {
+			t.Fatalf("%v\n%+v", w.violation, w.scenario)
+		}
 		finalCount += w.finalCounts[clientMember] + w.finalCounts[1]
 		total.forkCount, total.repairedCount = total.forkCount+w.forkCount, total.repairedCount+w.repairedCount
 		total.fetchCount, total.supersededCount = total.fetchCount+w.fetchCount, total.supersededCount+w.supersededCount

@@ -43,6 +43,8 @@ type scenario struct {
 	hasStandby bool
 	// downlinkBytesPerSecond limits the chunks that a gateway receives, unless it is 0.
 	downlinkBytesPerSecond int
+	// frameTime, unless it is 0, is what a frame takes of its receiver's one processor. Cuts are then relayed, and have their real deadline.
+	frameTime time.Duration
 }
 
 type event struct {

@@ -76,5 +76,5 @@ func computeMaxMinShare(capacity int, demands []int) int {
 
 // computeOwnAllowance returns the weight that the owner may close in this slot.
 func (m *Machine) computeOwnAllowance() int {
-	return min(m.GetAllowance(m.config.Member), m.owner.computeRateLimit(m.latest))
+	return min((1+m.pressure.extraPeriodCount)*m.GetAllowance(m.config.Member), m.owner.computeRateLimit(m.latest))
 }

@@ -148,8 +148,8 @@ func (m *Machine) publishCertificate(chunk *ownChunk, certified *lane.Certified)
 	} else if !m.hasFreshCertificate(chunk) {
 		o.timeout = 0
 	}
-	chunk.certificate, chunk.certifiedBatch, chunk.collection = certified, m.latest.number, nil
-	m.broadcastMessage(certified)
+	chunk.certificate, chunk.collection = certified, nil
+	m.sendCertificate(certified)
 }
 
 // isFresh reports whether tip is valid for the next cuts.
@@ -246,22 +246,4 @@ func (m *Machine) repeatChunks() (weight int) {
 	}
 	m.repeatRequest(newest)
 	return weight
-}
-
-// repeatCertificates sends the leader of batch the lowest and the highest of the certificates that earlier leaders have not cut.
-func (m *Machine) repeatCertificates(batch Batch) {
-	if m.owner == nil {
-		return
-	}
-	var overdue []*lane.Certified
-	for _, chunk := range m.owner.undelivered {
-		if m.hasFreshCertificate(chunk) && m.isOverdue(chunk.certifiedBatch) {
-			overdue = append(overdue, chunk.certificate)
-		}
-	}
-	for index, certified := range overdue {
-		if index == 0 || index == len(overdue)-1 {
-			m.sendMessage(batch.Leader, certified)
-		}
-	}
 }

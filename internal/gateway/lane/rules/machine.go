@@ -60,13 +60,17 @@ type Machine struct {
 	// latest is nil before the first HandleBatch. cutTimes holds the CutTime of the last sampleCount batches.
 	latest   *batchView
 	cutTimes []time.Duration
-	history  history
+	// uncutBatches lists the batches whose leaders may not have cut yet. cutDelay is the latest one's time from its arrival to its cut.
+	uncutBatches []Batch
+	cutDelay     time.Duration
+	history      history
 	// peerList has the values of peers in the order of their creation, so that iteration is deterministic.
 	peers    map[protocol.MemberID]*peerState
 	peerList []*peerState
 
 	pool      pool
 	allowance allowance
+	pressure  pressure
 	opener    opener
 	standby   standby
 	// owner is nil unless the phase is Active.
@@ -130,7 +134,9 @@ func (m *Machine) HandleBatch(now time.Duration, batch Batch) {
 		return
 	}
 	m.latest = m.newBatchView(batch.Number)
+	batch.CutTime = max(batch.CutTime-m.pressure.cutAdvance, min(batch.CutTime, now))
 	m.cutTimes = appendSample(m.cutTimes, batch.CutTime)
+	m.recordLeader(batch)
 	m.history.pruneKeys(batch.Number)
 	for _, peer := range m.peerList {
 		if previous != nil && previous.verifier.MemberSetHash != m.latest.verifier.MemberSetHash {
@@ -141,7 +147,7 @@ func (m *Machine) HandleBatch(now time.Duration, batch Batch) {
 	m.startLeading(batch)
 	m.repeatOpen(batch)
 	m.sendHeartbeats()
-	m.repeatCertificates(batch)
+	m.sendCertificates(batch)
 }
 
 // isOpen reports whether a certified batch can still be sealed, at the seal lag of the latest one.
@@ -217,6 +223,7 @@ func (m *Machine) HandleApplied(now time.Duration, outcome *lane.Outcome) {
 	if m.latest == nil {
 		return
 	}
+	m.recordPressure(outcome)
 	for _, peer := range m.peerList {
 		m.pruneCandidates(peer)
 		m.signAcks(peer)

@@ -49,9 +49,8 @@ type ownChunk struct {
 	closedBatch uint64
 	// slotWeight is that of the slot that the chunk ends, or 0.
 	slotWeight int
-	// certificate is the latest, or nil. It was formed when certifiedBatch was the latest batch.
-	certificate    *lane.Certified
-	certifiedBatch uint64
+	// certificate is the latest, or nil.
+	certificate *lane.Certified
 	// collection is nil unless acknowledgements are being collected.
 	collection *collection
 	// isRepeated is set if collection is not the first, so that its duration says nothing about the network.
@@ -137,6 +136,7 @@ func (m *Machine) advanceOwner() {
 func (m *Machine) computeSlotEnd() time.Duration {
 	o, parameters := m.owner, m.latest.parameters
 	period, earliest := parameters.GetPeriod(), o.slotStart+parameters.GetPeriod()/2
+	earliest += time.Duration(m.pressure.extraPeriodCount) * period
 	lead := o.estimateCertificationTime(parameters) + parameters.GetMaxRoundTrip()/2 + closingMargin
 	phase := (m.estimateCutTime() - lead - earliest) % period
 	return earliest + (phase+period)%period

@@ -78,6 +78,9 @@ func (control *rateControl) recordTimeout() {
 	control.scaledWeight, control.cautiousCount = control.scaledWeight/maxShrinkDivisor, cautiousSlotCount
 }
 
+// recordOverload keeps the weight of a slot, which is about to last longer.
+func (control *rateControl) recordOverload() { control.cautiousCount = cautiousSlotCount }
+
 // recordIdleSlot ages what the last certificate has shown.
 func (control *rateControl) recordIdleSlot() {
 	control.scaledWeight, control.cautiousCount = control.scaledWeight/maxShrinkDivisor, max(0, control.cautiousCount-1)
