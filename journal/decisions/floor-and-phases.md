@@ -51,7 +51,7 @@ The first two were not built. The third reproduced the known refusal `previous_l
 
 ## Open
 
-- The series script and the probes have run on loopback hosts only, not in this entry's measurements on separate machines.
+- The series script and the probes have run on loopback hosts only, and `run-series remote` only with a local shell in place of `ssh`.
 - A broken route is two-way, and does not change a route's delay. On separate machines it does not apply to gateways.
 - A stall is a SIGSTOP, so the kernel still acknowledges packets. A hypervisor's stall also delays those.
 - The time of a sync is a mean since the process started, and is not split by phase.

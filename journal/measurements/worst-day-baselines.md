@@ -72,3 +72,23 @@ A packet costs the tunnel about 45 µs, so the number of packets matters more th
 | --- | --- | --- |
 | 981e2424 | 92.9, 95.3, 92.9 | 2,569, 1,272, 2,534 |
 | a5c6ce3f | 100, 96.8, 98.7 | 300, 538, 506 |
+
+### The new scenarios
+
+These are single, scaled-down runs on three cores of a host that other work kept busy. They show that the scenarios run, and are no baselines at full size.
+Their members ran development commits after 981e2424 without the pipelined round, except in `worst-day-liars`.
+
+| Scenario | Members; length | Served, % | Wait p50 / p99 | Floor p50 / p99 | Remark |
+| --- | --- | --- | --- | --- | --- |
+| `worst-day-silent` | 19; 20 s | 100 | 201 / 405 | 137 / 309 | time request 1,344, final seal 1,330 |
+| `worst-day-liars` | 16; 30 s | 100 | 143 / 415 | p99 338 | commit 981e2424; only one turn of a liar |
+| `rolling-reboot` | 30; 40 s | 36.4 | 623 / 2,329 | 131 / 283 | host 3% idle; a member voted 7.6 s after its start at p50, mostly refused as `previous_link_open` |
+| `flapping-routes` | 30; 40 s | 15.0 | 877 / 3,631 | 158 / 332 | host 4% idle, on the same cores as the previous row |
+
+One host does not carry peak load with 300 members reliably. Three runs of `peak-six-sites` for 15 s on an idle host with 32 vCPUs had waits of 709 / 1,900, 861 / 1,524 and 130 / 669,
+above floors of 57 / 250, 61 / 177 and 55 / 143.
+
+## Open
+
+- No new scenario has a baseline with 300 members, and `worst-day-long-stalls` has not been run.
+- The limits of `worst-day-long-stalls`, `rolling-reboot` and `flapping-routes` are targets that no run has met.
