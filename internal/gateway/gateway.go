@@ -195,7 +195,7 @@ func (gateway *gateway) openDirectory(ctx context.Context) error {
 		return fmt.Errorf("lock data_dir=%s: %w", config.DataDirectory, err)
 	}
 	gateway.closers = append(gateway.closers, unlock)
-	for _, name := range []string{identityFileName, earlierGatewaysFileName, peerRecordsFileName} {
+	for _, name := range []string{identityFileName, earlierGatewaysFileName, peerRecordsFileName, joinedAfterRemovalFileName} {
 		gateway.ReportFailure(core.OperationDisk, atomicfile.RemoveTemporaryFiles(gateway.getPath(name)))
 	}
 	if gateway.identity, err = loadIdentity(gateway.getPath(identityFileName), config.Node.GetTrustStore().GetLatestVerifier().NetworkID); err != nil {
@@ -259,26 +259,14 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	return nil
 }
 
-// findFormerIDEndBatch returns the batch after the last removal of any member up to this member's admission, or 0.
-// That member may be the same firm under another name, so no key of the firm under an earlier id is final from that batch on.
-func (gateway *gateway) findFormerIDEndBatch() (endBatch uint64) {
-	for _, handover := range gateway.config.Node.GetTrustStore().ListHandovers() {
-		lastBatch := handover.Certificate.Header.Batch
-		if gateway.Chain.FindVerifier(lastBatch).MemberSet.NextMemberID > gateway.Member {
-			break
-		} else if len(handover.Update.Removed) > 0 {
-			endBatch = lastBatch + 1
-		}
-	}
-	return endBatch
-}
-
 func (gateway *gateway) openStores() (err error) {
-	config, testing, formerIDEndBatch := &gateway.config, &gateway.config.Testing, gateway.findFormerIDEndBatch()
+	config, testing := &gateway.config, &gateway.config.Testing
 	queueOptions := queue.Options{
 		Directory: config.DataDirectory, Member: gateway.Member, ReportFailure: func(err error) { gateway.ReportFailure(core.OperationDisk, err) },
 		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
-		MinKeyFloorBatch: formerIDEndBatch,
+	}
+	if err := gateway.setKeyFloor(&queueOptions); err != nil {
+		return err
 	}
 	if config.HasLanes {
 		if err := checkNoPendingEntries(queueOptions); err != nil {

@@ -257,6 +257,8 @@ func TestFirmThatRejoinsRepeatsNoEntry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 5, edits: edits, editParameters: editParameters}, func(c *cluster) {
 				joiner, posted := c.rejoinWithFinalEntry()
+				joiner.stopGateway()
+				c.startAndWait(joiner)
 				for _, joiner.firstAttemptBatch = range []*uint64{nil, new(uint64(removalBatch))} {
 					_, problem := joiner.postEntries(posted)
 					require.Equal(c, document.ProblemKeyExpired, problem)

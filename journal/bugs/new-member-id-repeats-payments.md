@@ -13,4 +13,8 @@ Found by a model testing gateways with real processes.
 - **A third gap:** under another name, the gateway has the inputs of a new firm's. It now takes every member that was removed before or with its admission for its firm, which also deleted the comparison of names. Test: `gateway.FirmThatRejoinsRepeatsNoEntry`, whose two cases with another name failed without the fix.
 - **This reverses the rejection above.** A new firm that omits `first_attempt_batch`, or passes 1, now gets `key-expired` at its first request in a network that has had a removal. That is loud and loses nothing, while the alternative pays twice silently, and the producers always pass the field.
 - **Also rejected:** refusing only a key and data that a removed member has made final. A joiner replays just 1,200 batches, so older retries would still pass.
-- **What remains:** a firm that joins under a second id before its first is removed is two members at once. A producer never moves between member ids, but an application that does so by hand pays twice.
+- **That rule was wider than needed,** as a model found in its review. At the upgrade it refused every request of a running member that omits the field or passes 1, and it counted removals from before the network had gateways.
+  A data directory of an earlier release now keeps that release's rule, and such removals count for nobody. Tests: `gateway.DirectoryOfEarlierReleaseKeepsItsKeyFloor` and `gateway.RemovalBeforeGatewaysSetsNoKeyFloor`.
+- **The invariant:** a queue takes a new key only with a `first_attempt_batch` after each batch in which its firm may have made entries final under another id.
+- **Rejected:** ending the rule at the member's first final entry, after which a second application or a lost ledger would pay twice. Applying it only to admissions in format version 3, which leaves new networks of version 2 open.
+- **What remains:** a firm that rejoined under another name before the upgrade has only the earlier release's protection, until it replaces its data directory. A firm that joins under a second id before its first is removed is two members at once. A producer never moves between member ids, but an application that does so by hand pays twice.

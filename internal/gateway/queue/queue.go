@@ -29,6 +29,9 @@ const (
 	defaultSegmentSize     = 16 << 20
 )
 
+// KeysDirectoryName is the directory of the final keys in Options.Directory. [Open] creates it.
+const KeysDirectoryName = "keys"
+
 // Options configures a [Queue]. A limit of 0 selects its default.
 type Options struct {
 	Directory string
@@ -40,10 +43,11 @@ type Options struct {
 	MaxPendingCount int
 	MaxKeyCount     int
 	// MinKeyFloorBatch follows the last batch in which the firm may have had another member id, whose keys the queue lacks.
-	// Unless it is 0, each new key needs a FirstAttemptBatch.
 	MinKeyFloorBatch uint64
-	SegmentSize      int64
-	FaultHook        diskfault.Hook
+	// RequiresFirstAttemptBatch refuses a new key without that field, even while the queue has every final key of Member.
+	RequiresFirstAttemptBatch bool
+	SegmentSize               int64
+	FaultHook                 diskfault.Hook
 	// ReportFailure, unless it is nil, receives the loss of a file, and failures to write one again.
 	ReportFailure func(error)
 }
@@ -127,7 +131,7 @@ func Open(options Options) (queue *Queue, err error) {
 		delivered: keyIndex{maxCount: cmp.Or(options.MaxKeyCount, defaultMaxKeyCount), sequences: map[Fingerprint]uint64{}, floorBatch: 1},
 	}
 	var last keyRecord
-	if queue.keyLog, err = queue.openLog("keys", func(stored segmentlog.Record) error { return queue.replayKeys(stored, &last) }); err != nil {
+	if queue.keyLog, err = queue.openLog(KeysDirectoryName, func(stored segmentlog.Record) error { return queue.replayKeys(stored, &last) }); err != nil {
 		return nil, err
 	}
 	if options.InMemory {

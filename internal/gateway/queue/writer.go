@@ -198,7 +198,7 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 			return fmt.Errorf("%w; key=%q is new", queue.refusal, key)
 		} else if batch := submission.FirstAttemptBatch; batch != nil && max(1, *batch) < queue.getKeyFloorBatch() {
 			return fmt.Errorf("%w: key=%q first_attempt_batch=%d, expected at least key_floor_batch=%d", ErrKeyExpired, key, *batch, queue.getKeyFloorBatch())
-		} else if batch == nil && (queue.options.MinKeyFloorBatch > 0 || !queue.delivered.isComplete()) {
+		} else if batch == nil && (queue.options.RequiresFirstAttemptBatch || !queue.delivered.isComplete()) {
 			return fmt.Errorf("%w: key=%q has no first_attempt_batch, which is required because the gateway does not remember the keys before key_floor_batch=%d", ErrKeyExpired, key, queue.getKeyFloorBatch())
 		} else {
 			group.entries, group.byKey[string(key)], group.size = append(group.entries, posted), posted, group.size+len(posted)
