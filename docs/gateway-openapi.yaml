@@ -13,7 +13,7 @@ paths:
       operationId: postEntries
       summary: Queue entries atomically, and wait until they are final
       description: >-
-        The body has at most 8 MiB. To pipeline, give each request the last key of the previous unanswered one as `after`.
+        The body has at most 8 MiB. To pipeline, give each request a random `id`, and that of the previous unanswered one as `after`.
         After a 503 or a lost connection, repeat all unanswered requests in order, with the same keys, data and `first_attempt_batch`.
       parameters:
         - {name: Prefer, in: header, description: Answer 202 without waiting for finality., schema: {type: string, enum: [respond-async]}}
@@ -155,7 +155,8 @@ components:
       properties:
         entries: {type: array, minItems: 1, maxItems: 4096, items: {$ref: "#/components/schemas/PostedEntry"}}
         first_attempt_batch: {type: integer, format: int64, minimum: 0, description: "A batch before which none of the entries can be final, such as applied_batch + 1 of a ready gateway before they were first posted."}
-        after: {type: string, pattern: "^[ -~]{0,64}$", description: "The entries are queued only once this key is pending or final. After 5 s without it, the answer is 503."}
+        after: {type: string, pattern: "^[ -~]{0,64}$", description: "The entries are queued only once the request with this id is, or this key is pending or final. After 5 s without it, the answer is 503."}
+        id: {type: string, pattern: "^[ -~]{0,64}$", description: "A random name for the next request's after, such as a UUID. Only a repetition of this request may have it again."}
 
     EntryState:
       type: object

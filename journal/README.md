@@ -96,6 +96,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Lanes on sockets and disks](decisions/lanes-on-sockets.md)
 - [Gateways under overload](decisions/gateway-overload.md)
 - [A POST answers at finality](decisions/answer-at-finality.md)
+- [An independent check of entries](decisions/independent-check-of-entries.md)
 - [Traces of late batches](decisions/late-batch-traces.md)
 - [The service report](decisions/service-report.md)
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,14 +59,13 @@ type Producer struct {
 
 // producerRequest holds consecutive entries. They are sent together in every attempt.
 type producerRequest struct {
+	id string
+
 	// These fields are guarded by the producer's mutex until isClosed is set, and then constant until the request is answered.
 	entries           []document.PostedEntry
 	dataSize          int
 	firstAttemptBatch uint64
 	isClosed          bool
-
-	// isLastKeyChecked and isLastKeyNew belong to the goroutine of runPipelines.
-	isLastKeyChecked, isLastKeyNew bool
 
 	// states or err is set before done is closed.
 	states []document.EntryState
@@ -137,7 +137,8 @@ func (producer *Producer) SendEntry(ctx context.Context, posted document.PostedE
 		return PendingEntry{}, producer.err
 	}
 	if len(producer.requests) == 0 || producer.requests[len(producer.requests)-1].isClosed {
-		producer.requests = append(producer.requests, &producerRequest{firstAttemptBatch: firstAttemptBatch, done: make(chan struct{})})
+		added := &producerRequest{id: rand.Text(), firstAttemptBatch: firstAttemptBatch, done: make(chan struct{})}
+		producer.requests = append(producer.requests, added)
 	}
 	request := producer.requests[len(producer.requests)-1]
 	request.entries, request.dataSize = append(request.entries, posted), request.dataSize+len(posted.Data)

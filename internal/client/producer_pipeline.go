@@ -16,8 +16,8 @@ import (
 // The order of a producer's entries rests on two rules:
 //
 //   - A request without `after` is the first unanswered one, so all earlier entries are final.
-//   - Any other request names the last key of its predecessor, and only if no earlier request has that key.
-//     A gateway that knows the key then has the whole predecessor, and by induction every earlier entry.
+//   - Any other request names the random id of its predecessor. A key would not do, because another request may have it.
+//     A gateway that knows the id has the whole predecessor, and by induction every earlier entry.
 //
 // After any failure all unanswered requests are sent again, which their keys make idempotent.
 
@@ -78,13 +78,10 @@ func (sender *pipeline) sendRequests(ctx context.Context, gateway *Gateway) erro
 	var inFlight []*attempt
 	var lingerEnd, probeDue <-chan time.Time
 	for {
-		if request := sender.takeRequest(inFlight, lingerEnd != nil); request != nil {
-			if err := checkLastKey(ctx, gateway, request, inFlight); err != nil {
-				return err
-			}
-			body := document.EntriesRequest{Entries: request.entries, FirstAttemptBatch: &request.firstAttemptBatch}
+		if request := sender.takeRequest(len(inFlight), lingerEnd != nil); request != nil {
+			body := document.EntriesRequest{Entries: request.entries, FirstAttemptBatch: &request.firstAttemptBatch, ID: request.id}
 			if len(inFlight) > 0 {
-				body.After = inFlight[len(inFlight)-1].request.getLastKey()
+				body.After = inFlight[len(inFlight)-1].request.id
 			}
 			started := &attempt{request: request, done: make(chan struct{})}
 			posts.Go(func() {
@@ -123,12 +120,11 @@ func (sender *pipeline) sendRequests(ctx context.Context, gateway *Gateway) erro
 	}
 }
 
-// takeRequest closes and returns the request that follows inFlight, or returns nil unless that may be sent now.
-func (sender *pipeline) takeRequest(inFlight []*attempt, isLingering bool) *producerRequest {
+// takeRequest closes and returns the unanswered request at index, or returns nil unless that may be sent now.
+func (sender *pipeline) takeRequest(index int, isLingering bool) *producerRequest {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	index := len(inFlight)
-	if index == len(sender.requests) || index >= sender.inFlightLimit || index > 0 && !inFlight[index-1].request.isLastKeyNew {
+	if index == len(sender.requests) || index >= sender.inFlightLimit {
 		return nil
 	}
 	request := sender.requests[index]
@@ -144,26 +140,4 @@ func (sender *pipeline) recordAnswer(states []document.EntryState) {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
 	sender.completeFirstRequest(states, nil)
-}
-
-func (request *producerRequest) getLastKey() string {
-	return request.entries[len(request.entries)-1].Key
-}
-
-// checkLastKey sets isLastKeyNew before the first transmission of request. An application may repeat a key, which as `after` would
-// let the next request overtake this one.
-func checkLastKey(ctx context.Context, gateway *Gateway, request *producerRequest, inFlight []*attempt) error {
-	if request.isLastKeyChecked {
-		return nil
-	}
-	key := request.getLastKey()
-	_, err := gateway.GetEntry(ctx, key)
-	if err != nil && !hasProblemType(err, document.ProblemEntryNotFound) {
-		return err
-	}
-	isInFlight := slices.ContainsFunc(inFlight, func(earlier *attempt) bool {
-		return slices.ContainsFunc(earlier.request.entries, func(posted document.PostedEntry) bool { return posted.Key == key })
-	})
-	request.isLastKeyChecked, request.isLastKeyNew = true, err != nil && !isInFlight
-	return nil
 }

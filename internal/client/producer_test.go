@@ -28,6 +28,7 @@ type gatewayModel struct {
 	mutex          sync.Mutex
 	random         *rand.Rand
 	pending, final []string
+	queuedIDs      []string
 	requests       []document.EntriesRequest
 	// activeHost is ready, silentHost never answers, foreignHost is of another member, and any other is superseded.
 	activeHost, silentHost, foreignHost string
@@ -85,12 +86,8 @@ func (model *gatewayModel) answerRequest(request *http.Request) (int, []byte) {
 		return http.StatusOK, document.Encode(&document.GatewayStatus{State: document.GatewaySuperseded})
 	case host != model.activeHost:
 		return http.StatusServiceUnavailable, encodeProblem(document.ProblemSuperseded)
-	case request.Method == http.MethodPost:
-		return model.answerPost(request)
-	case model.hasKey(request.URL.Query().Get("key")):
-		return http.StatusOK, []byte("{}")
 	}
-	return http.StatusNotFound, encodeProblem(document.ProblemEntryNotFound)
+	return model.answerPost(request)
 }
 
 func (model *gatewayModel) answerPost(request *http.Request) (int, []byte) {
@@ -101,7 +98,7 @@ func (model *gatewayModel) answerPost(request *http.Request) (int, []byte) {
 	model.requests = append(model.requests, posted)
 	arrivalTime := time.Now().Add(time.Duration(model.random.IntN(200)) * time.Millisecond)
 	if !model.waitUntil(request, document.PredecessorTimeout, func() bool {
-		return time.Now().After(arrivalTime) && (posted.After == "" || model.hasKey(posted.After))
+		return time.Now().After(arrivalTime) && (posted.After == "" || model.hasKey(posted.After) || slices.Contains(model.queuedIDs, posted.After))
 	}) {
 		return http.StatusServiceUnavailable, encodeProblem(document.ProblemPredecessorUnknown)
 	} else if slices.ContainsFunc(posted.Entries, func(added document.PostedEntry) bool { return added.Key == model.conflictingKey }) {
@@ -112,6 +109,7 @@ func (model *gatewayModel) answerPost(request *http.Request) (int, []byte) {
 			model.pending = append(model.pending, added.Key)
 		}
 	}
+	model.queuedIDs = append(model.queuedIDs, posted.ID)
 	var answer document.EntriesResponse
 	for _, added := range posted.Entries {
 		model.waitUntil(request, document.FinalityTimeout, func() bool { return !slices.Contains(model.pending, added.Key) })
@@ -171,7 +169,9 @@ func TestProducerKeepsOrderWithRepeatedKeysAndEmptiedQueues(t *testing.T) {
 				case 1:
 					sendKey(t, producer, expected[max(0, len(expected)-3)], 1)
 				case 2:
-					model.update(func() { model.pending, model.activeHost = nil, []string{"a", "b"}[random.IntN(2)] })
+					model.update(func() {
+						model.pending, model.queuedIDs, model.activeHost = nil, nil, []string{"a", "b"}[random.IntN(2)]
+					})
 				case 3, 4, 5:
 					model.finalizeKeys(random.IntN(20))
 				}
@@ -224,12 +224,16 @@ func TestProducerLeavesSilentGatewayAndRepeatsEarliestFirstAttemptBatch(t *testi
 		}
 		data[0] = 2
 		time.Sleep(time.Second)
-		model.update(func() { model.pending, model.requests, model.silentHost, model.activeHost = nil, nil, "a", "b" })
+		var sent []document.EntriesRequest
+		model.update(func() {
+			sent, model.requests = model.requests, nil
+			model.pending, model.queuedIDs, model.silentHost, model.activeHost = nil, nil, "a", "b"
+		})
 		go model.finalizeEachPeriod(t.Context())
 		require.NoError(t, flushEntries(t, producer, 8*time.Second))
 		expected := document.EntriesRequest{
 			Entries:           []document.PostedEntry{{Key: "7", Data: []byte{1}}, {Key: "3", Data: []byte{1}}, {Key: "5", Data: []byte{1}}},
-			FirstAttemptBatch: new(uint64(3)), After: "first",
+			FirstAttemptBatch: new(uint64(3)), After: sent[0].ID, ID: sent[1].ID,
 		}
 		model.update(func() { require.Contains(t, model.requests, expected) })
 	})

@@ -21,7 +21,7 @@ finality, so a busy firm always had seconds of payments exposed. The same script
 - **200 is only for final entries that are in the gateway's own stream,** with the posted data. A second gateway can deliver a pending key with other
   data, which removes it from this queue, so a waiting request keeps a fingerprint of each entry's data and answers 409 on a difference.
 - **`after` is checked under the lock of the append.** The wait for it, 5 s, is outside the queue. A queue that is emptied in between refuses the request.
-- **The queue has no state for a request.** A waiter looks its key up after each removal. A key that is neither pending nor final ends the wait with 503,
+- **The queue keeps only the id of a request.** A waiter looks its key up after each removal. A key that is neither pending nor final ends the wait with 503,
   so the end of a lane's generation only has to empty the queue.
 - **Waiters have their own limits:** half of the connections, 262,144 entries, and 20 s. They return their body's memory once queued. With the shared
   budget, a backlog would have refused `GET /v1/queue`, which an operator needs just then.
@@ -35,11 +35,9 @@ already final or pending. The next request then passes at once, and overtakes th
 | Option | Result |
 | --- | --- |
 | State it as a precondition | An idempotent API invites repeated keys, and the violation is silent. |
-| Request ids, or a producer id and index | Exact, but the gateway must remember them, and tie them to a generation. Not built. |
+| **Request ids** | Chosen second. Exact, but the gateway must remember them, and forget them when it discards entries. |
 | Send the next request only once this one is queued | `fetch` cannot see an informational response. Not built. |
-| **Look the last key up before the first transmission** | Chosen: one GET for each request. If the key is known or in flight, the next request waits for the answer. |
-
-The lookups count as `refusals_total{problem="entry-not-found"}`.
+| Look the last key up before the first transmission | Chosen first, with one GET for each request. It [missed a key that arrives after the lookup](../bugs/shared-key-lets-request-overtake.md). |
 
 ## The producers
 
@@ -54,7 +52,7 @@ its entries in their first order and at once. A wrong guess pays twice, so it in
 `gateway.ProducersKeepEveryAnsweredEntryOnceAndInOrder` runs two producers against real gateways in simulated time. Each history has a restart, a lost disk, an old disk,
 a takeover, a lost gateway and a restart of one application, while POSTs are reordered and 2% of them or their answers are lost. 100 seeds had no violation, nor had 50 on lanes.
 
-| Mutation of the Go producer | Failing histories of 4 | `client.ProducerKeepsOrderWithRepeatedKeysAndEmptiedQueues` |
+| Mutation of the Go producer, while it looked keys up | Failing histories of 4 | `client.ProducerKeepsOrderWithRepeatedKeysAndEmptiedQueues` |
 | --- | --- | --- |
 | no `after` | 4 | fails |
 | no lookup of the last key | 3 | fails |
@@ -92,10 +90,8 @@ Pipelining gains 8 to 15 times. The pipelined clients do not differ beyond the n
 
 ## Open
 
-- No history ends a lane's generation in a running gateway, as a key rotation does. That is tested with a model gateway, and with the queue alone.
+- No simulated history ends a lane's generation in a running gateway, as a key rotation does. [Real processes](independent-check-of-entries.md) did.
 - The timings are not from lanes.
 - One gateway holds 1,024 waiting requests, so concurrent posters of single entries reach about 1,000 a second. More needs HTTP/2 or a streaming request.
 - A backlog of over 20 s makes a producer upload its unanswered requests again.
-- After its own restart, a producer does not pipeline the requests that a gateway still holds.
-- Plain HTTP clients must keep the rule about repeated keys themselves. Request ids would remove it.
 - The simulated histories stop a gateway gracefully, which leaves the files of a kill but also informs waiters and peers.

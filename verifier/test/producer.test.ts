@@ -13,6 +13,7 @@ const TIMEOUT = { timeout: 60_000 };
 interface PostBody {
   entries: { key: string; data: string }[];
   first_attempt_batch: number;
+  id: string;
   after?: string;
 }
 
@@ -27,6 +28,7 @@ class GatewayModel {
   pending: string[] = [];
   readonly final: string[] = [];
   readonly posts: PostBody[] = [];
+  readonly queuedIds = new Set<string>();
   activeHost = 'a';
   silentHost = '';
   members: Record<string, number> = { a: 1, b: 1 };
@@ -41,24 +43,31 @@ class GatewayModel {
     return this.final.includes(key) || this.pending.includes(key);
   }
 
-  async answerRequest({ host, pathname, searchParams }: URL, body: unknown, signal: AbortSignal): Promise<Response> {
+  hasPredecessor(after: string | undefined): boolean {
+    return after === undefined || this.hasKey(after) || this.queuedIds.has(after);
+  }
+
+  discardPending(activeHost: string): void {
+    [this.pending, this.activeHost] = [[], activeHost];
+    this.queuedIds.clear();
+  }
+
+  async answerRequest({ host, pathname }: URL, body: unknown, signal: AbortSignal): Promise<Response> {
     const waitAtHost = (condition: () => boolean) => waitUntil(() => host !== this.silentHost && condition(), signal);
     await waitAtHost(() => true);
     const isActive = host === this.activeHost;
     const status = { state: isActive ? 'ready' : 'superseded', member: this.members[host], applied_batch: 6 };
     if (pathname === '/v1/status') return Response.json(status);
     if (!isActive) return buildProblem(503, 'superseded');
-    if (!(body instanceof Uint8Array)) {
-      return this.hasKey(searchParams.get('key') ?? '') ? Response.json({}) : buildProblem(404, 'entry-not-found');
-    }
-    const posted: PostBody = JSON.parse(new TextDecoder().decode(body));
+    const posted: PostBody = JSON.parse(new TextDecoder().decode(body as Uint8Array));
     const keys = posted.entries.map(({ key }) => key);
     this.posts.push(posted);
     await sleepFor(this.getArrivalMillis(posted));
-    await waitAtHost(() => posted.after === undefined || this.hasKey(posted.after));
-    if (posted.after !== undefined && !this.hasKey(posted.after)) return buildProblem(503, 'predecessor-unknown');
+    await waitAtHost(() => this.hasPredecessor(posted.after));
+    if (!this.hasPredecessor(posted.after)) return buildProblem(503, 'predecessor-unknown');
     if (keys.includes(this.conflictingKey)) return buildProblem(409, 'key-conflict');
     for (const key of keys) if (!this.hasKey(key)) this.pending.push(key);
+    this.queuedIds.add(posted.id);
     await waitAtHost(() => !keys.some((key) => this.pending.includes(key)));
     if (!keys.every((key) => this.final.includes(key))) return buildProblem(503, 'not-final');
     return Response.json({ entries: keys.map((key) => ({ key, status: 'final', batch: 7, index: 0, sequence: this.final.indexOf(key) })) });
@@ -92,7 +101,7 @@ test('a producer keeps the order with repeated keys, reordered requests and empt
     finals.push((await sendKey(key)).waitForFinality());
     const action = drawNumber(16);
     if (action < 3) await sendKey(`${drawNumber(expected.length)}`);
-    else if (action === 3) [model.pending, model.activeHost] = [[], drawNumber(2) ? 'a' : 'b'];
+    else if (action === 3) model.discardPending(drawNumber(2) ? 'a' : 'b');
     else if (action < 9) model.finalizeKeys(drawNumber(20));
     await sleepFor(30);
   }
@@ -117,6 +126,18 @@ for (const [name, isFinal] of [['final', true], ['in flight', false]] as const) 
   });
 }
 
+test('a key that another producer posts meanwhile lets no request overtake', TIMEOUT, async (context) => {
+  const { model, producer, sendKey, startFinality } = startProducer(context);
+  model.getArrivalMillis = ({ entries }) => (entries[0]?.key === 'slow' ? 600 : 0);
+  await Promise.all([sendKey('slow'), sendKey('shared')]);
+  await waitUntil(() => model.posts.length === 1);
+  model.pending.push('shared');
+  startFinality();
+  await sendKey('last');
+  await producer.flushEntries();
+  assert.deepEqual(model.final.filter((key) => key !== 'shared'), ['slow', 'last']);
+});
+
 test('a producer batches and pipelines up to its pending size', TIMEOUT, async (context) => {
   const [dataSize, maxPendingCount] = [16 << 10, 200];
   const { model, sendKey, startFinality } = startProducer(context, { maxPendingSize: maxPendingCount * (dataSize + 512) });
@@ -139,7 +160,8 @@ test('a producer leaves a silent gateway, and repeats the earliest firstAttemptB
   Object.assign(model, { pending: [], silentHost: 'a', activeHost: 'b' });
   startFinality();
   await producer.flushEntries();
-  assert.deepEqual(model.posts.at(-1), { entries: ['7', '3', '5'].map((key) => ({ key, data: '01' })), first_attempt_batch: 3 });
+  const entries = ['7', '3', '5'].map((key) => ({ key, data: '01' }));
+  assert.deepEqual(model.posts.at(-1), { entries, first_attempt_batch: 3, id: model.posts[0]?.id });
 });
 
 test('a producer never posts at a gateway of another member', TIMEOUT, async (context) => {

@@ -138,7 +138,10 @@ func parseEntries(body *meteredBody) (submission queue.Submission, err error) {
 	if err := entry.Validate(posted.After, nil); err != nil && posted.After != "" {
 		return submission, api.NewProblem(document.ProblemInvalidParameter, "after: %v", err)
 	}
-	submission = queue.Submission{FirstAttemptBatch: posted.FirstAttemptBatch, After: posted.After}
+	if err := entry.Validate(posted.ID, nil); err != nil && posted.ID != "" {
+		return submission, api.NewProblem(document.ProblemInvalidParameter, "id: %v", err)
+	}
+	submission = queue.Submission{FirstAttemptBatch: posted.FirstAttemptBatch, After: posted.After, ID: posted.ID}
 	salts := make([]byte, entry.SaltSize*len(posted.Entries))
 	_, _ = rand.Read(salts) // It never fails.
 	for index, element := range posted.Entries {
@@ -179,9 +182,11 @@ func (server *Server) queueEntries(ctx context.Context, body *meteredBody, submi
 	}
 	ctx, cancel := context.WithTimeout(ctx, queue.SyncTimeout)
 	defer cancel()
-	startTime := time.Now()
+	startTime, followsEarlierEntries := time.Now(), server.followsEarlierEntries()
 	err := server.submitEntries(ctx, body, submission)
-	if errors.Is(err, queue.ErrNotSynced) && server.Lifetime.Err() != nil {
+	if errors.Is(err, core.ErrMemberLeaving) && followsEarlierEntries {
+		return api.NewProblem(document.ProblemCatchingUp, "%v here, but an earlier gateway of the member may still deliver it", err)
+	} else if errors.Is(err, queue.ErrNotSynced) && server.Lifetime.Err() != nil {
 		return core.ErrStopping
 	} else if errors.Is(err, queue.ErrNotSynced) && !errors.Is(err, context.Canceled) {
 		server.ReportFailure(core.OperationDisk, err)
@@ -191,6 +196,15 @@ func (server *Server) queueEntries(ctx context.Context, body *meteredBody, submi
 		server.Metrics.PostDuration.Observe(time.Since(startTime).Seconds())
 	}
 	return err
+}
+
+// followsEarlierEntries reports whether an earlier gateway of the member may have pending entries that can still become final.
+func (server *Server) followsEarlierEntries() bool {
+	if server.HasLanes || server.GetState() == document.GatewayLeft {
+		return false
+	}
+	earlier, _ := server.Peers.FindEarlierDrainingGateway()
+	return earlier != nil || server.HoldsRuns.Load()
 }
 
 // getQueuedStatus returns the status of each entry that is in the queue after this call.

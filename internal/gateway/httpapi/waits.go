@@ -69,13 +69,14 @@ func explainWaitError(ctx context.Context, err error, timeoutProblem *document.P
 	return fmt.Errorf("%w; the answer confirms none of the entries, and some may be final", err)
 }
 
-// waitForPredecessor returns nil once key, the `after` of a request, is pending or final.
-func (server *Server) waitForPredecessor(ctx context.Context, key string) error {
+// waitForPredecessor returns nil once the key or request that after names is pending or final.
+func (server *Server) waitForPredecessor(ctx context.Context, after string) error {
 	ctx, cancel := server.startWait(ctx, document.PredecessorTimeout)
 	defer cancel()
-	if err := server.Entries.WaitForKey(ctx, key); err != nil {
+	if err := server.Entries.WaitForPredecessor(ctx, after); err != nil {
 		return explainWaitError(ctx, err, api.NewProblem(document.ProblemPredecessorUnknown,
-			"after=%q is neither pending nor final after %s, so nothing was queued; repeat the unanswered requests in order", key, document.PredecessorTimeout))
+			"after=%q is neither pending nor final after %s, so nothing was queued; repeat the unanswered requests in order",
+			after, document.PredecessorTimeout))
 	}
 	return nil
 }

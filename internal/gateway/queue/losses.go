@@ -141,7 +141,7 @@ func (queue *Queue) rewritePending(reportKey func(string)) error {
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	queue.removePending(discarded)
+	queue.discardEntries(discarded)
 	for index, copied := range kept {
 		queue.pendingByKey[string(copied.GetKey())] = pendingEntry{copied, firstSerial + uint64(index)}
 	}

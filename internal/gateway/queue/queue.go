@@ -114,6 +114,8 @@ type Queue struct {
 	missing                missingEntries
 	delivered              keyIndex
 	appliedBatch           uint64
+	requestIDs             requestIDs
+	discardCount           uint64
 	// refusal, unless it is nil, is the answer to a new key.
 	refusal error
 	// waitEndReason is that of EndWaits, or nil.
@@ -261,7 +263,7 @@ func (queue *Queue) SkipToCursor(batch uint64, cursor entry.Cursor) error {
 		return err
 	}
 	queue.delivered.addRecord(record)
-	queue.removePending(discarded)
+	queue.discardEntries(discarded)
 	queue.missing.recordDelivery(cursor.LastTag)
 	return nil
 }

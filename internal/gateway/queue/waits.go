@@ -33,11 +33,12 @@ func (queue *Queue) findKey(key string) (KeyState, bool) {
 	return KeyState{}, queue.pendingByKey[key].Entry != nil
 }
 
-// WaitForKey returns nil once key is pending or final. Otherwise it returns the reason of EndWaits or the error of ctx.
-func (queue *Queue) WaitForKey(ctx context.Context, key string) error {
+// WaitForPredecessor returns nil once a submission may have after as its After. Otherwise it returns the reason of EndWaits or
+// the error of ctx.
+func (queue *Queue) WaitForPredecessor(ctx context.Context, after string) error {
 	for {
 		queue.mutex.Lock()
-		_, isKnown := queue.findKey(key)
+		isKnown := queue.hasPredecessor(after)
 		changeCount, endReason := queue.changeCount.GetValue(), queue.waitEndReason
 		queue.mutex.Unlock()
 		if isKnown {
@@ -96,10 +97,10 @@ func (queue *Queue) DiscardPending() {
 	defer queue.writeMutex.Unlock()
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	queue.removePending(queue.pending)
+	queue.discardEntries(queue.pending)
 }
 
-// signalChange wakes WaitForKey and WaitForSnapshot. The caller holds mutex.
+// signalChange wakes WaitForPredecessor and WaitForSnapshot. The caller holds mutex.
 func (queue *Queue) signalChange() { queue.changeCount.RaiseValue(queue.changeCount.GetValue() + 1) }
 
 // signalRemoval wakes every wait. The caller holds mutex.

@@ -40,8 +40,10 @@ type Submission struct {
 	Entries []entry.Entry
 	// FirstAttemptBatch must be at least the key floor if a key is new. It may be nil only while the queue remembers every final key.
 	FirstAttemptBatch *uint64
-	// After, unless it is empty, is a key that must be pending or final, so that it precedes the new Entries in the stream.
+	// After, unless it is empty, is a pending or final key or the ID of a queued submission, which then precedes the new Entries.
 	After string
+	// ID may be empty. It is neither a key nor the ID of a submission with other content.
+	ID string
 }
 
 // addition is one call of SubmitEntries. The writer sets err, and then closes done.
@@ -50,6 +52,9 @@ type addition struct {
 	submission atomic.Pointer[Submission]
 	err        error
 	done       chan struct{}
+	// requestID and discardCount are those of the submission and of the queue when the entries were staged.
+	requestID    string
+	discardCount uint64
 }
 
 // commitGroup holds the new entries of the additions that share one sync.
@@ -172,6 +177,9 @@ func (queue *Queue) commitAdditions(additions []*addition) {
 	err := queue.writeEntries(group)
 	for _, added := range additions {
 		added.err = cmp.Or(added.err, err)
+		if added.err == nil {
+			queue.recordRequestID(added.requestID, added.discardCount)
+		}
 		close(added.done)
 	}
 }
@@ -183,9 +191,10 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 	stagedCount, submission := len(group.entries), added.submission.Swap(nil)
 	if submission == nil {
 		return ErrNotSynced
-	} else if _, isKnown := queue.findKey(submission.After); !isKnown && submission.After != "" {
+	} else if submission.After != "" && !queue.hasPredecessor(submission.After) {
 		return fmt.Errorf("%w: after=%q", ErrUnknownPredecessor, submission.After)
 	}
+	added.requestID, added.discardCount = submission.ID, queue.discardCount
 	for _, posted := range submission.Entries {
 		key, hasSameData := posted.GetKey(), true
 		if staged, isStaged := group.byKey[string(key)]; isStaged {

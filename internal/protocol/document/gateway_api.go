@@ -14,7 +14,7 @@ const (
 
 // The longest waits of a gateway's POST /v1/entries.
 const (
-	// PredecessorTimeout bounds the wait for the key EntriesRequest.After.
+	// PredecessorTimeout bounds the wait for EntriesRequest.After.
 	PredecessorTimeout = 5 * time.Second
 	// FinalityTimeout bounds the wait of queued entries. It is below the usual timeouts of proxies.
 	FinalityTimeout = 20 * time.Second
@@ -40,8 +40,10 @@ type EntriesRequest struct {
 	Entries []PostedEntry `json:"entries"`
 	// FirstAttemptBatch is a batch before which none of Entries can be final: one from before they were first posted.
 	FirstAttemptBatch *uint64 `json:"first_attempt_batch,omitempty"`
-	// After, unless it is empty, is the last key of an unanswered request whose entries must precede Entries.
+	// After, unless it is empty, is the ID of an unanswered request whose entries must precede Entries, or a key that must.
 	After string `json:"after,omitempty"`
+	// ID, unless it is empty, is a random name of this request, with the syntax of a key.
+	ID string `json:"id,omitempty"`
 }
 
 // PostedEntry is opaque data with its idempotency key.

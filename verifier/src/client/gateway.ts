@@ -9,7 +9,7 @@ import { MIN_RETRY_DELAY_MILLIS } from './watch.js';
 const MAX_ENTRIES_RESPONSE_SIZE = 8 << 20;
 /** It limits the time for the transfer of a POST. A gateway reads a request for at most this long. */
 export const MAX_POST_TIMEOUT_MILLIS = 30_000;
-/** The gateway's longest waits for the key `after`, and for finality. */
+/** The gateway's longest waits for `after`, and for finality. */
 const PREDECESSOR_TIMEOUT_MILLIS = 5000;
 const FINALITY_TIMEOUT_MILLIS = 20_000;
 /** A proxy's statuses for a timeout and a rate limit. */
@@ -37,7 +37,8 @@ export type EntryState = FinalEntry | {
 
 interface PostOptions {
   readonly firstAttemptBatch: number | undefined;
-  /** The key behind which the gateway queues the entries. */
+  readonly id?: string;
+  /** The id of the request behind which the gateway queues the entries. */
   readonly after?: string | undefined;
   readonly isAsync?: boolean;
   /** The timeout beyond the gateway's own waits. */
@@ -148,8 +149,8 @@ export class Gateway {
 
   /** @internal Sends one request. Unless isAsync, every returned state is final. */
   async postOnce(entries: readonly PostedEntry[], options: PostOptions): Promise<EntryState[]> {
-    const { firstAttemptBatch, after, isAsync = false, transferMillis, signal } = options;
-    const body = encodeEntriesBody(entries, { first_attempt_batch: firstAttemptBatch, after });
+    const { firstAttemptBatch, id, after, isAsync = false, transferMillis, signal } = options;
+    const body = encodeEntriesBody(entries, { first_attempt_batch: firstAttemptBatch, id, after });
     const timeoutMillis = transferMillis + (isAsync ? 0 : FINALITY_TIMEOUT_MILLIS) + (after ? PREDECESSOR_TIMEOUT_MILLIS : 0);
     const request = { method: 'POST', body, isAsync } as const;
     const answer = await this.#fetchReport<{ entries?: EntryState[] }>('/v1/entries', signal, request, timeoutMillis);

@@ -1,3 +1,4 @@
+import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 import { InvalidAnswerError, ProblemError } from './errors.js';
 import {
   type FinalEntry, type Gateway, type GatewayStatus, isPermanentFailure, MAX_POST_TIMEOUT_MILLIS, type PostedEntry,
@@ -8,8 +9,8 @@ import { MIN_RETRY_DELAY_MILLIS } from './watch.js';
 // The order of a producer's entries rests on two rules:
 //
 // - A request without `after` is the first unanswered one, so all earlier entries are final.
-// - Any other request names the last key of its predecessor, and only if no earlier request has that key.
-//   A gateway that knows the key then has the whole predecessor, and by induction every earlier entry.
+// - Any other request names the random id of its predecessor. A key would not do, because another request may have it.
+//   A gateway that knows the id has the whole predecessor, and by induction every earlier entry.
 //
 // After any failure all unanswered requests are sent again, which their keys make idempotent.
 
@@ -20,6 +21,7 @@ const DEFAULT_MAX_PENDING_SIZE = 64 << 20;
 const ENTRY_OVERHEAD_SIZE = 512;
 const MAX_REQUEST_ENTRY_COUNT = 4096;
 const MAX_REQUEST_DATA_SIZE = 1 << 20;
+const REQUEST_ID_SIZE = 16;
 const MAX_IN_FLIGHT_COUNT = 64;
 /** The least time between a request and a following one that is not full. */
 const LINGER_MILLIS = 50;
@@ -61,12 +63,10 @@ class Deferred<T> {
 class ProducerRequest {
   readonly entries: PostedEntry[] = [];
   readonly answer = new Deferred<FinalEntry[]>();
-  lastKey = '';
+  readonly id = bytesToHex(randomBytes(REQUEST_ID_SIZE));
   dataSize = 0;
   firstAttemptBatch = Infinity;
   isClosed = false;
-  /** It is undefined until the first transmission. */
-  isLastKeyNew: boolean | undefined;
 }
 
 /** One transmission of request. */
@@ -128,7 +128,6 @@ export class Producer {
     if (!request || request.isClosed) this.#requests.push(request = new ProducerRequest());
     const { entries, answer } = request;
     const index = entries.push({ key, data: new Uint8Array(data) }) - 1;
-    request.lastKey = key;
     request.dataSize += data.length;
     request.firstAttemptBatch = Math.min(request.firstAttemptBatch, firstAttemptBatch);
     request.isClosed = entries.length === MAX_REQUEST_ENTRY_COUNT || request.dataSize >= MAX_REQUEST_DATA_SIZE;
@@ -232,7 +231,7 @@ export class Producer {
           this.#recordAnswer(result.value);
           probeDue = now + PROBE_MILLIS;
         } else if (next && (next.isClosed || now >= lingerEnd)) {
-          inFlight.push(await this.#startAttempt(gateway, next, inFlight));
+          inFlight.push(this.#startAttempt(gateway, next, inFlight));
           lingerEnd = performance.now() + LINGER_MILLIS;
         } else if (now >= probeDue) {
           await this.#checkGateway(gateway, this.#lifetime.signal).catch((cause) => {
@@ -250,17 +249,14 @@ export class Producer {
 
   /** Returns the request that follows inFlight, unless that must wait for an answer. */
   #findNextRequest(inFlight: readonly Attempt[]): ProducerRequest | undefined {
-    const isBlocked = inFlight.length >= this.#inFlightLimit || inFlight.at(-1)?.request.isLastKeyNew === false;
-    return isBlocked ? undefined : this.#requests[inFlight.length];
+    return inFlight.length >= this.#inFlightLimit ? undefined : this.#requests[inFlight.length];
   }
 
-  async #startAttempt(gateway: Gateway, request: ProducerRequest, inFlight: readonly Attempt[]): Promise<Attempt> {
+  #startAttempt(gateway: Gateway, request: ProducerRequest, inFlight: readonly Attempt[]): Attempt {
     request.isClosed = true;
-    request.isLastKeyNew ??= await this.#isKeyNew(gateway, request.lastKey, inFlight);
-    this.#lifetime.signal.throwIfAborted();
     const attempt: Attempt = { request, controller: new AbortController() };
     const post = gateway.postOnce(request.entries, {
-      firstAttemptBatch: request.firstAttemptBatch, after: inFlight.at(-1)?.request.lastKey,
+      firstAttemptBatch: request.firstAttemptBatch, id: request.id, after: inFlight.at(-1)?.request.id,
       transferMillis: MAX_POST_TIMEOUT_MILLIS, signal: attempt.controller.signal,
     });
     void Promise.allSettled([post]).then(([result]) => {
@@ -268,17 +264,6 @@ export class Producer {
       this.#wake();
     });
     return attempt;
-  }
-
-  /** An application may repeat a key, which as `after` would let the next request overtake the one that it ends. */
-  async #isKeyNew(gateway: Gateway, key: string, inFlight: readonly Attempt[]): Promise<boolean> {
-    try {
-      await gateway.getEntry(key, this.#lifetime.signal);
-      return false;
-    } catch (error) {
-      if (!(error instanceof ProblemError) || error.code !== 'entry-not-found') throw error;
-      return !inFlight.some(({ request }) => request.entries.some((entry) => entry.key === key));
-    }
   }
 
   #recordAnswer(states: FinalEntry[]): void {
