@@ -98,7 +98,8 @@ func (model *gatewayModel) answerPost(request *http.Request) (int, []byte) {
 	model.requests = append(model.requests, posted)
 	arrivalTime := time.Now().Add(time.Duration(model.random.IntN(200)) * time.Millisecond)
 	if !model.waitUntil(request, document.PredecessorTimeout, func() bool {
-		return time.Now().After(arrivalTime) && (posted.After == "" || model.hasKey(posted.After) || slices.Contains(model.queuedIDs, posted.After))
+		hasPredecessor := posted.After == "" || model.hasKey(posted.After) || slices.Contains(model.queuedIDs, posted.After)
+		return time.Now().After(arrivalTime) && hasPredecessor
 	}) {
 		return http.StatusServiceUnavailable, encodeProblem(document.ProblemPredecessorUnknown)
 	} else if slices.ContainsFunc(posted.Entries, func(added document.PostedEntry) bool { return added.Key == model.conflictingKey }) {

@@ -23,7 +23,9 @@ func TestDirectoryOfEarlierReleaseKeepsItsKeyFloor(t *testing.T) {
 		expectedFloor          uint64
 		expectedWithoutAttempt document.ProblemType
 	}{
-		"same name, one change": {[]testnet.Edit{{Leaving: leaving, JoinCount: 1, JoinerNames: names}}, removalBatch + 1, document.ProblemKeyExpired},
+		"same name, one change": {
+			[]testnet.Edit{{Leaving: leaving, JoinCount: 1, JoinerNames: names}}, removalBatch + 1, document.ProblemKeyExpired,
+		},
 		"same name, two changes": {
 			[]testnet.Edit{{Leaving: leaving}, {JoinCount: 1, JoinerNames: names}}, removalBatch + 1, document.ProblemKeyExpired,
 		},

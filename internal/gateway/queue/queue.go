@@ -133,7 +133,8 @@ func Open(options Options) (queue *Queue, err error) {
 		delivered: keyIndex{maxCount: cmp.Or(options.MaxKeyCount, defaultMaxKeyCount), sequences: map[Fingerprint]uint64{}, floorBatch: 1},
 	}
 	var last keyRecord
-	if queue.keyLog, err = queue.openLog(KeysDirectoryName, func(stored segmentlog.Record) error { return queue.replayKeys(stored, &last) }); err != nil {
+	queue.keyLog, err = queue.openLog(KeysDirectoryName, func(stored segmentlog.Record) error { return queue.replayKeys(stored, &last) })
+	if err != nil {
 		return nil, err
 	}
 	if options.InMemory {
