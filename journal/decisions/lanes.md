@@ -81,7 +81,18 @@ Simulated with one serial processor for each of 25 gateways, all posting, at a r
 | 7 ms | all | 13; 6.0 s, at the full rate |
 | 9 ms | all | all: the cut's own frames exceed its deadline |
 
-On real processes, 12 firms at six emulated sites shared 3 cores of a busy host. In single runs of 50 batches, the void ones fell from 29 to 7 at 15,000 entries a second,
+Longer slots harm a load whose cost is bytes, because each becomes a burst ahead of the cut. With 13 members whose one serial processor handles 10 MB/s, at three round trips:
+
+| Reaction of a large lane | Offered 80%: p99 | Offered 2 and 8 times: final share of the capacity |
+| --- | --- | --- |
+| longer slots | 5.4 to 21 s | 52 to 65% |
+| **slots smaller by a quarter** | 1.3 to 15 s | 47 to 66% |
+| also a growth of 1 to 2% for the next 32 to 128 slots | 17 to 56 s | 5 to 19%: it never regains what slow certificates take |
+
+So processors that are saturated by bytes lose a third to a half of their throughput in this model. It is pessimistic, since it queues a cut behind all earlier chunks.
+Those runs had `L` = 20 MiB. With 4 MiB, which these processors carry, four times the load kept the full 8.4 MB/s.
+
+Before that last change, on real processes, 12 firms at six emulated sites shared 3 cores of a busy host. In single runs of 50 batches, the void ones fell from 29 to 7 at 15,000 entries a second,
 and from 37 to 17 at 40,000. The final rates rose only from 4,000 to 5,200, and from 2,100 to 2,900, so this is no proof that throughput holds.
 
 ## Found by the simulation
@@ -109,6 +120,7 @@ With 100 members, of which 33 sent their chunks to just enough signers, and a ro
 
 ## Open
 
+- If `L` exceeds what the processors carry, overload voids about a sixth of the simulated batches. A cut needs priority over chunks in the gateway's own work.
 - Gateways refuse lanes while `pending/` has entries. The simulation queues those first, under the assumption that the firm runs one gateway until they are final. Nothing enforces that yet.
 - Liars that reopen in every batch cost each storer up to 64 proofs of possession a slot.
 - Each batch record holds all lanes, 68 kB at 300 members, although their keys rarely change.

@@ -111,3 +111,13 @@ func TestOverloadOfProcessorsCostsLatencyOnly(t *testing.T) {
 		require.Less(t, slices.Max(w.latencies), maxLatency, "frameTime=%s", frameTime)
 	}
 }
+
+func TestLargeLanesNearLimitOfProcessorsKeepTheirRate(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const memberCount, processorRate = 13, 10_000_000
+	const rate = processorRate * 8 / 10 / memberCount
+	s := scenario{memberCount: memberCount, frameTime: 100 * time.Microsecond, bytesPerFrameTime: processorRate / 10_000}
+	require.Greater(t, runLoad(t, s, slices.Repeat([]int{rate}, memberCount)...).totalRate, memberCount*rate*9/10)
+	// The processors just carry batchCapacity, so that bounds a higher load.
+	require.Greater(t, runLoad(t, s, slices.Repeat([]int{4 * rate}, memberCount)...).totalRate, batchCapacity*9/10)
+}

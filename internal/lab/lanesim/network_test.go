@@ -38,7 +38,11 @@ func (w *world) transmit(sender, receiver *process, bulkSize int, receive func()
 			receiver.schedule(receiver.linkFreeTime-w.now, receive)
 		})
 	case w.frameTime > 0:
-		w.schedule(delay, func() { receiver.useProcessor(1, receive) })
+		frameCount := 1
+		if w.bytesPerFrameTime > 0 {
+			frameCount += bulkSize / w.bytesPerFrameTime
+		}
+		w.schedule(delay, func() { receiver.useProcessor(frameCount, receive) })
 	default:
 		receiver.schedule(delay, receive)
 	}

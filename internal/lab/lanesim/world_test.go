@@ -45,6 +45,8 @@ type scenario struct {
 	downlinkBytesPerSecond int
 	// frameTime, unless it is 0, is what a frame takes of its receiver's one processor. Cuts are then relayed, and have their real deadline.
 	frameTime time.Duration
+	// bytesPerFrameTime, unless it is 0, is the weight of a chunk that costs that processor as much as one more frame.
+	bytesPerFrameTime int
 }
 
 type event struct {

@@ -17,6 +17,8 @@ const (
 	overloadedVoidCount = 2
 	// slowCertificateTime is added to the longest round trip for the duration at which a certificate is slow.
 	slowCertificateTime = 100 * time.Millisecond
+	// largeSlotWeight is about that at which a slot's bytes cost as much as its frames and signatures.
+	largeSlotWeight = 64 << 10
 	// maxSlotPeriodCount bounds the length of a slot, which shrinks by a period after relaxedBatchCount batches without overload.
 	maxSlotPeriodCount = 8
 	relaxedBatchCount  = 16
@@ -48,13 +50,23 @@ func (m *Machine) recordPressure(outcome *lane.Outcome) {
 	isOverloaded := isVoid && bits.OnesCount8(p.voidBits) >= overloadedVoidCount && m.owner != nil && m.isCertificateSlow()
 	// A change shows in the batches that are certified after it.
 	if isOverloaded && outcome.Batch > p.changedBatch {
-		p.extraPeriodCount, p.changedBatch = min(2*p.extraPeriodCount+1, maxSlotPeriodCount-1), m.latest.number
-		m.owner.recordOverload()
-		// Owners that stretch their slots at once would still close in the same period.
-		m.owner.slotStart = m.now - time.Duration(m.random.IntN(p.extraPeriodCount+1))*parameters.GetPeriod()
+		p.changedBatch = m.latest.number
+		m.reduceLoad()
 	} else if !isOverloaded && p.extraPeriodCount > 0 && outcome.Batch >= p.changedBatch+relaxedBatchCount {
 		p.extraPeriodCount, p.changedBatch = p.extraPeriodCount-1, outcome.Batch
 	}
+}
+
+// reduceLoad makes a small lane's slots longer, and a large lane's smaller. Longer ones would be bursts that delay the cuts.
+func (m *Machine) reduceLoad() {
+	o, p := m.owner, &m.pressure
+	if o.previousSlotWeight >= largeSlotWeight {
+		o.recordOverload(o.previousSlotWeight)
+		return
+	}
+	p.extraPeriodCount = min(2*p.extraPeriodCount+1, maxSlotPeriodCount-1)
+	// Owners that stretch their slots at once would still close in the same period.
+	o.slotStart = m.now - time.Duration(m.random.IntN(p.extraPeriodCount+1))*m.latest.parameters.GetPeriod()
 }
 
 // isCertificateSlow reports whether the owner's last certificate took too long, or one that it awaits already has.

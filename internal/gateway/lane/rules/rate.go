@@ -78,8 +78,10 @@ func (control *rateControl) recordTimeout() {
 	control.scaledWeight, control.cautiousCount = control.scaledWeight/maxShrinkDivisor, cautiousSlotCount
 }
 
-// recordOverload keeps the weight of a slot, which is about to last longer.
-func (control *rateControl) recordOverload() { control.cautiousCount = cautiousSlotCount }
+// recordOverload follows void batches while the lane had slots of slotWeight.
+func (control *rateControl) recordOverload(slotWeight int) {
+	control.scaledWeight, control.cautiousCount = min(control.scaledWeight, slotWeight*3/4), cautiousSlotCount
+}
 
 // recordIdleSlot ages what the last certificate has shown.
 func (control *rateControl) recordIdleSlot() {
