@@ -133,3 +133,19 @@ func TestUnsealedBatchesDelayNoSlotInVersion3(t *testing.T) {
 		require.Equal(t, report.pairCount, report.servedCount, "%s", report)
 	})
 }
+
+// The liars' skip votes and commit votes are each added up, so few proofs accuse them all.
+func TestHeaderOfVersion3ConvictsTheAccusedOfAnAggregateProofAtOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runInBothRounds(t, func(t *testing.T, scenario Scenario) {
+		scenario.MemberCount, scenario.LiarCount = 61, 20
+		scenario.Behaviours, scenario.AreProofsShared = []string{"commit_and_skip"}, true
+		s := New(scenario)
+		require.True(t, s.runUntil(time.Minute, func() bool { return s.getHead().Convicted.CountMembers() > 0 }))
+		firstBatch := s.getHead().Batch
+		require.True(t, s.runUntil(time.Minute, func() bool { return s.getHead().Convicted.CountMembers() == scenario.LiarCount }))
+		requireNoViolation(t, s)
+		// Two in each header would take 9 further batches.
+		require.LessOrEqual(t, s.getHead().Batch-firstBatch, uint64(4))
+	})
+}
