@@ -23,6 +23,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The seal hold at capacity](decisions/seal-hold.md)
 - [Recording a seal in the next header](decisions/early-seals.md)
 - [Format version 2](decisions/format-version-2.md)
+- [Format version 3](decisions/format-version-3.md)
 - [Group collectors](decisions/group-collectors.md)
 - [Frames of single nodes above 384 members](decisions/large-sets.md)
 - [Overload that costs only its share](decisions/overload.md)
