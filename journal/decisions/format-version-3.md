@@ -46,12 +46,39 @@ Version 3 is in no release, so it can still take these fields.
 
 ## Measured
 
-MEASURED
+Real processes on one otherwise idle machine of 32 cores, with the four scenarios at once on 8 cores each:
+
+```
+laketon-lab run scenarios/NAME.json --members 60 --duration 80s --promises-only --format-version 2
+laketon-lab run scenarios/NAME.json --members 60 --duration 80s --promises-only --format-version 3 --pipelined-round
+```
+
+Both ran one build, alternately, three times. Each cell has all runs in order, in ms. The first run of version 2 waited 67 s for the host's processors, and the others at most 8 s.
+
+| Scenario | Version | Final seal, p50 | Final seal, p99 | Target | Served, % | Time request, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `pace-healthy`, three regions | 2 | 560, 555, 552 | 615, 580, 578 | | 100 | 770 |
+| | 3 | 557, 552, 551 | 583, 577, 579 | no slower | 100 | 770 |
+| `peak-six-sites` | 2 | 590, 584, 581 | 1,202, 1,103, 1,106 | | 99.94, 100, 100 | 1,081, 1,032, 1,032 |
+| | 3 | 590, 585, 585 | 1,143, 1,138, 1,133 | 1,300 | 100 | 1,016 |
+| `peak-six-sites-silent` | 2 | 682, 677, 697 | 1,746, 1,221, 2,800 | | 94.8, 100, 96.25 | 1,278, 1,114, 1,835 |
+| | 3 | **1,142, 1,136, 1,136** | 1,226, 1,203, 1,213 | 1,400 | 100 | 1,147 |
+| `worst-day-silent` | 2 | 1,143, 760, 764 | 1,939, 1,334, 1,322 | | 96.1, 99.99, 100 | 1,376, 1,278, 1,278 |
+| | 3 | **1,180, 1,174, 1,175** | 1,382, 1,358, 1,363 | 1,400 | 99.85, 99.97, 99.99 | **1,573, 1,442, 1,507** |
+
+The p99 meets each target. It is that of a seal in `B + 2`, as with a lag of 2, where the prototype's was in `B + 3`.
+**With a third silent, the median seal is one slot later than before.** The likely cause, which was not traced: the pipelined round proposes `B + 1` before the leader of `B` has its certificate, so no format could put that seal in `B + 1`.
+
+These runs change the format, the round and the lead together, and another genesis has other coordinators. They have 160 slots and 60 members, so they show neither 99.9% nor the full size.
+The late slots of version 2 in the third run of `peak-six-sites-silent` were not traced.
+
+By itself, in the simulator, the format serves every slot at the capacity at which version 2 loses slots to unsealed batches (`TestUnsealedBatchesDelayNoSlotInVersion3`, in both rounds).
 
 ## Checks
 
-- Both verifiers agreed on all 5,698 cases of the corpus, whose history now upgrades after batch 48 and raises the lag again after 56.
-- The simulator passed 600 scenarios of `TestVersion3Seeds` and `TestVersion3UpgradeSeeds` in the old round, and 900 in the pipelined one. Its oracle derives the final outcomes by batch number, without `DeriveChild`.
+- Both verifiers agreed on all 5,713 cases of the corpus, whose history now upgrades after batch 48 and raises the lag again after 56.
+- The simulator passed 600 scenarios of `TestVersion3Seeds` and `TestVersion3UpgradeSeeds` in the old round, and 900 in the pipelined one. With the adaptive lead, 2,700 more passed in `TestSeeds`, `TestCombinedSeeds`, `TestMoveSeeds` and the upgrades.
+  Its oracle derives the final outcomes by batch number, without `DeriveChild`.
   Removing the repetition, the marks or the repeated outcome of a raise each makes it report a violation.
 - `TestVerifiersAuditAcrossUpgradeToVersion3` upgrades four processes with the normal commands, and kills members on both sides of the handover.
 - On 12 processes, `scenarios/upgrade-to-version-3.json` kept every promise, and so did `gateway-faults.json` with changes to a lag of 3 and of 4.
@@ -65,5 +92,6 @@ One mistake: `DeriveChild` now fills in the inherited seals, which silently repa
 - Members that each have a proof of their own are still convicted two at a time: 20 took 11 headers with `single_conflict`. A node also keeps only the first proof against a member, and so discards a later aggregate.
   The format allows more. A coordinator could add, without proofs, the members that it has held for the 10 s in which proofs reach everyone, at the risk of failed rounds after a partition.
 - A lying coordinator that convicts two members in each header is not refused, even if one proof covers more.
+- The figures above need a run with 300 members on separate machines, and one of version 3 without the pipelined round.
 - A void batch is final one slot later, and ordered streams wait for it.
 - No change lowers `seal_lag`. A header would have to decide two batches at once.
