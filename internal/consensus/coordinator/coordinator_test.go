@@ -50,6 +50,6 @@ func TestLateFirstProposalIsStillFreshOnArrival(t *testing.T) {
 	require.False(t, rule.IsPostdated(actual, median, lateClock))
 	postdated := median + rule.MaxErrorMillis + 2*rule.AllowanceMillis + 1
 	require.True(t, rule.FitsAnchor(postdated, median) && rule.IsPostdated(postdated, median, median+100))
-	require.False(t, rule.FitsMedian(slotStart+rule.AllowanceMillis+1, median))
+	require.False(t, rule.FitsMedian(slotStart+rule.AllowanceMillis+rule.AnchorAgeMillis+1, median))
 	require.False(t, rule.FitsMedian(slotStart+int64(parameters.PeriodMillis), slotStart))
 }

@@ -66,3 +66,22 @@ func TestEarlyAnchorThatCitesConvictedTicketIsIgnoredWithoutBlame(t *testing.T) 
 	addAnchors(0, m.Round)
 	require.Len(t, pool.collectAnchors(), verifier.QuorumSize)
 }
+
+// In a retry, the anchors wait for the last skip vote of a quorum, which takes up to a phase timeout.
+func TestRetryAnchorLastsForPhaseTimeoutInPipelinedRound(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters().UpgradeFormat(260))
+	m := &local.Member{State: safety.NewState(network.Trust, nil), Peers: local.NewPeers(0, new(admission.Offenders))}
+	m.SetMembers(network.Verifier.MemberSet)
+	m.RefreshSummary()
+	m.Round++
+	m.Now.Monotonic = m.GetPhaseTimeout(1)
+	require.True(t, m.IsEarlyAnchorExpired(0))
+	m.IsPipelined = true
+	require.False(t, m.IsEarlyAnchorExpired(0))
+	require.True(t, m.IsEarlyAnchorExpired(-1))
+
+	rule := m.GetTimeRule()
+	median := rule.SlotStartUnixMillis
+	sentAt := median + (m.GetPhaseTimeout(1) + m.GetAssumedTrip()/2).Milliseconds()
+	require.True(t, rule.IsFresh(rule.GetLatestTime(median, sentAt), sentAt+m.GetPhaseTimeout(1).Milliseconds()))
+}

@@ -123,11 +123,20 @@ func (m *Member) GetEarlyAnchorLifetime() time.Duration {
 	return time.Duration(m.GetParameters().MaxTimeErrorMillis) * time.Millisecond / 3
 }
 
+// getMaxLifetimeExtension returns how much longer than GetEarlyAnchorLifetime an early anchor may last on a slow network.
+func (m *Member) getMaxLifetimeExtension() time.Duration {
+	return min(2*m.GetEarlyAnchorLifetime(), m.ScalePeriod(1.0/3))
+}
+
 // IsEarlyAnchorExpired reports whether an anchor for the current attempt that was taken in the previous round, at takenAt, is too old.
 // One for a batch's first attempt supports a header that is dated at its slot's start, so its age counts from then.
 func (m *Member) IsEarlyAnchorExpired(takenAt time.Duration) bool {
 	if m.IsPipelined && m.GetAttempt() == 1 {
 		takenAt = max(takenAt, m.ConvertToMonotonic(m.Verifier.ComputeNextSlotStart(m.Tip.Header)))
+	}
+	if m.IsPipelined {
+		// The anchor accompanies a prepare or skip vote, and then waits for the last vote of a quorum.
+		takenAt += min(m.getMaxLifetimeExtension(), max(0, m.GetPhaseTimeout(1)-m.GetEarlyAnchorLifetime()))
 	}
 	return takenAt < m.Now.Monotonic-m.GetEarlyAnchorLifetime()
 }

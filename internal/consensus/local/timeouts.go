@@ -76,6 +76,9 @@ func (m *Member) buildTimeRule(attempt uint64) safety.TimeRule {
 		// The anchors are a lead old however late the coordinator is. Without this window, a stalled one could propose only a stale time.
 		rule.LeadWindowMillis = int64(m.GetParameters().PeriodMillis) - 1
 	}
+	if m.IsPipelined {
+		rule.AnchorAgeMillis = m.getMaxLifetimeExtension().Milliseconds()
+	}
 	return rule
 }
 

@@ -40,6 +40,9 @@ func (p *Pacemaker) getDeadlineTimeout(phaseCount int) (timeout, extension time.
 	if m.IsLocalNetwork {
 		return timeout, extension
 	}
+	if phaseCount < skipPhaseCount {
+		extension = p.getExtension()
+	}
 	timeout = max(timeout, min(p.commitPhases.longest, m.ScalePeriod(maxRememberedPhase)))
 	isCongested := m.Head.Header.Batch < m.Latencies.CongestionEndBatch
 	switch {

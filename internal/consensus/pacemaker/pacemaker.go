@@ -10,6 +10,7 @@
 //     during this wait. The member complains of that round when the wait ends, and has no other timeout once it is prepared.
 //  2. Complain of a round that has no proposal after 2*U or no prepare certificate after 3*U, or when its coordinator's link is lost.
 //     Complain of the next round if the coordinator stays, and its first attempt took over 4*U or was dated into a later slot.
+//     In the pipelined round, also do so for its second batch that outlasts its slot although the commit phases are short.
 //  3. Skip a round after 5*U.
 //  4. Skip at once on a complaint certificate, or if the coordinator is unlinked, silent or known to have failed.
 //  5. Abstain where the vote log allows no skip vote. After a skip vote, also abstain once the member has spent
@@ -112,6 +113,7 @@ type Pacemaker struct {
 	// skippedPreparedRound is the latest round that this member skipped, and then left on its prepare certificate.
 	// needlessRepeatRound is the latest round after such a one that was committed nonetheless.
 	skippedPreparedRound, needlessRepeatRound uint64
+	lateBatch                                 lateBatch
 	// failedRound is the latest round that this member skipped although its coordinator was linked.
 	failedRound uint64
 }
@@ -146,7 +148,7 @@ func (p *Pacemaker) StartRound() {
 		if p.parentSlot.batch != m.Child.Batch {
 			p.commitDueAt = 0
 		}
-		p.extension = m.GetTimeoutExtension()
+		p.extension = p.getExtension()
 		p.commitWaitEndsAt = max(p.enteredAt, p.getCommitDeadline())
 		p.hasCommitWaitEnded = p.commitWaitEndsAt == p.enteredAt
 		return
@@ -162,7 +164,7 @@ func (p *Pacemaker) getCommitDeadline() time.Duration {
 	if p.commitDueAt == 0 {
 		return 0
 	}
-	return p.commitDueAt + 2*p.member.GetTimeoutExtension()
+	return p.commitDueAt + 2*p.getExtension()
 }
 
 // ExpectsCommit reports whether the previous round is likely to get a commit certificate, as far as this member knows.
@@ -180,7 +182,7 @@ func (p *Pacemaker) hasGivenUp(round uint64) bool {
 
 // IsCommitWaitOver applies rule 1.
 func (p *Pacemaker) IsCommitWaitOver() bool {
-	if growth := p.member.GetTimeoutExtension() - p.extension; growth > 0 && !p.hasCommitWaitEnded {
+	if growth := p.getExtension() - p.extension; growth > 0 && !p.hasCommitWaitEnded {
 		p.commitWaitEndsAt, p.extension = p.commitWaitEndsAt+2*growth, p.extension+growth
 	}
 	if !p.isAwaitingCommit() || p.hasGivenUp(p.member.FindJustification().MissingRound) || p.isOnlyCollectorLost() {
@@ -250,12 +252,13 @@ func (p *Pacemaker) MeasureHead() (isSlow bool) {
 	if slot.IsOpen && m.Now.Monotonic > slot.StartsAt+m.ScalePeriod(1) {
 		m.Latencies.CongestionEndBatch = head.Header.Batch + failureWindowBatchCount
 	}
-	measured, opensAt := m.GetMeasuredPhaseTimeout(1)+m.GetTimeoutExtension(), slot.GetTimeoutStart()
+	measured, opensAt := m.GetMeasuredPhaseTimeout(1)+p.getExtension(), slot.GetTimeoutStart()
 	deadline := max(opensAt+commitPhaseCount*measured, opensAt+m.GetParameters().GetRoundLead()+measured*3/2,
 		min(opensAt+commitPhaseCount*m.GetPhaseTimeout(1), p.computeSlotEnd(slot)))
 	slotStart := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis)
 	isPostdated := slotStart > slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()
-	return slot.IsOpen && (isPostdated || m.Now.Monotonic > deadline) &&
+	isLateAgain := p.recordLateness(slot)
+	return slot.IsOpen && (isPostdated || m.Now.Monotonic > deadline || isLateAgain) &&
 		head.VoteRound == head.Header.ParentRound+1 && m.Round == head.VoteRound+1 && m.GetCoordinator(m.Round) == head.Header.Coordinator
 }
 

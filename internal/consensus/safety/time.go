@@ -32,6 +32,8 @@ type TimeRule struct {
 	// SlotStartUnixMillis is the earliest time that the header may have. Only the times
 	// up to LeadWindowMillis after it may lie a further LeadMillis after the anchors.
 	SlotStartUnixMillis, LeadWindowMillis, LeadMillis int64
+	// AnchorAgeMillis is a further allowance after the median, for anchors that were sent with a vote of the previous round.
+	AnchorAgeMillis int64
 }
 
 // NewTimeRule returns the rule of a batch's attempt, counted from 1, on a network with roundTrip.
@@ -74,7 +76,7 @@ func (rule TimeRule) FitsAnchor(proposed, anchor int64) bool {
 
 // FitsMedian holds proposed against the median of the selected anchors.
 func (rule TimeRule) FitsMedian(proposed, median int64) bool {
-	return median <= proposed && IsAtMostAfter(proposed, median, rule.AllowanceMillis+rule.getLeadMillis(proposed))
+	return median <= proposed && IsAtMostAfter(proposed, median, rule.AllowanceMillis+rule.AnchorAgeMillis+rule.getLeadMillis(proposed))
 }
 
 // IsPostdated reports whether proposed fits anchor only through the lead window, although clock, which was read
@@ -86,7 +88,7 @@ func (rule TimeRule) IsPostdated(proposed, anchor, clock int64) bool {
 
 // GetLatestTime returns the latest time that fits median, and that is not postdated for voters whose clocks show about clock.
 func (rule TimeRule) GetLatestTime(median, clock int64) (unixMillis int64) {
-	unixMillis = median + rule.AllowanceMillis
+	unixMillis = median + rule.AllowanceMillis + rule.AnchorAgeMillis
 	latestWithLead := min(unixMillis+rule.LeadMillis, clock+rule.AllowanceMillis, rule.SlotStartUnixMillis+rule.LeadWindowMillis)
 	if rule.FitsMedian(latestWithLead, median) {
 		return max(unixMillis, latestWithLead)

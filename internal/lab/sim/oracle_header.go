@@ -134,6 +134,9 @@ func (o *oracle) isBlockingSet(header *protocol.Header, isCounted func(takenAnch
 	allowanceMillis := max(o.computeAllowance(header, 0), o.proposals[header.ComputeHash()].maxVoterAllowance).Milliseconds()
 	spanMillis := int64(o.getParameters(header).MaxTimeErrorMillis) + allowanceMillis
 	allowanceMillis += o.getLead(header).Milliseconds()
+	if o.simulation.scenario.IsPipelined {
+		allowanceMillis += int64(o.getParameters(header).PeriodMillis) / 3
+	}
 	for _, anchor := range o.anchors[anchorKey{header.Round, header.Batch}] {
 		if !o.simulation.members[anchor.member].isAtRisk && isCounted(anchor) {
 			counted.Add(int(anchor.member))
