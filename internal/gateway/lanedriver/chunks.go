@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/gateway/broadcast"
 	"laketon.example/laketon/internal/gateway/chunkstore"
 	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/lane"
+	"laketon.example/laketon/internal/gateway/lane/rules"
 	"laketon.example/laketon/internal/gateway/mesh"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -140,16 +142,30 @@ func (driver *Driver) newBroadcaster() *broadcast.Broadcaster {
 	})
 }
 
-func (driver *Driver) broadcastChunk(header *lane.Header) {
-	chunk, set := driver.findChunk(header.ID), driver.Chain.GetLatest().Verifier.MemberSet
-	if chunk == nil {
-		return
+func (driver *Driver) isCoded(header *lane.Header) bool {
+	uploadSize := float64(header.Size) * float64(driver.Chain.GetLatest().Verifier.GetMemberCount()-1)
+	return int(header.Size) > minCodedSize && uploadSize > driver.UploadBytesPerSecond*maxWholeUploadTime.Seconds()
+}
+
+// removeAckRequest returns sends without the request to acknowledge the chunk with id, and the frame of that or nil.
+// The request can then share the chunk's packet.
+func removeAckRequest(sends []rules.Send, id protocol.Hash) ([]rules.Send, *mesh.Frame) {
+	for index, send := range sends {
+		if request, isRequest := send.Message.(*lane.AckRequest); isRequest && send.IsBroadcast && request.ID == id {
+			return slices.Delete(sends, index, index+1), buildMessageFrame(request)
+		}
 	}
-	uploadSize := float64(len(chunk.Content) * (len(set.Members) - 1))
-	if len(chunk.Content) <= minCodedSize || uploadSize <= driver.UploadBytesPerSecond*maxWholeUploadTime.Seconds() {
-		driver.broadcastFrame(&mesh.Frame{Class: mesh.Bulk, Type: FrameChunk, Parts: chunk.EncodeParts()})
-	} else {
-		driver.broadcaster.BroadcastMessage(set, chunk.EncodeParts())
+	return sends, nil
+}
+
+// broadcastChunk sends a chunk whole, followed by request, unless it is coded and request is nil.
+func (driver *Driver) broadcastChunk(header *lane.Header, request *mesh.Frame) {
+	switch chunk := driver.findChunk(header.ID); {
+	case chunk == nil:
+	case request == nil && driver.isCoded(header):
+		driver.broadcaster.BroadcastMessage(driver.Chain.GetLatest().Verifier.MemberSet, chunk.EncodeParts())
+	default:
+		driver.broadcastFrame(&mesh.Frame{Class: mesh.Bulk, Type: FrameChunk, Parts: chunk.EncodeParts(), Next: request})
 	}
 }
 

@@ -222,15 +222,19 @@ func (driver *Driver) performActions() {
 		driver.changeRole(role)
 	}
 	driver.deleteChunks(actions.Deletions...)
+	for _, header := range actions.Broadcasts {
+		var request *mesh.Frame
+		if !driver.isCoded(header) {
+			actions.Sends, request = removeAckRequest(actions.Sends, header.ID)
+		}
+		driver.Goroutines.Go(func() { driver.broadcastChunk(header, request) })
+	}
 	for _, send := range actions.Sends {
 		if frame := buildMessageFrame(send.Message); send.IsBroadcast {
 			driver.broadcastFrame(frame)
 		} else {
 			driver.sendFrame(send.To, frame)
 		}
-	}
-	for _, header := range actions.Broadcasts {
-		driver.Goroutines.Go(func() { driver.broadcastChunk(header) })
 	}
 	for _, job := range actions.Jobs {
 		driver.startJob(job)

@@ -154,15 +154,17 @@ func (link *link) writeFrames(output io.Writer, authorization *authorizationCach
 		if !exists {
 			return buffer.Flush()
 		}
-		// A bufio.Writer repeats its first error.
-		_, err := buffer.Write(appendFrameHeader(buffer.AvailableBuffer(), frame.Type, frame.bodySize))
-		for _, part := range frame.Parts {
-			_, err = buffer.Write(part)
+		for next := frame.Frame; next != nil; next = next.Next {
+			// A bufio.Writer repeats its first error.
+			_, err := buffer.Write(appendFrameHeader(buffer.AvailableBuffer(), next.Type, next.computeBodySize()))
+			for _, part := range next.Parts {
+				_, err = buffer.Write(part)
+			}
+			if err != nil {
+				return err
+			}
+			link.metrics.sentFrames.Inc()
 		}
-		if err != nil {
-			return err
-		}
-		link.metrics.sentFrames.Inc()
 	}
 }
 

@@ -42,6 +42,8 @@ type Frame struct {
 	Type  uint8
 	// Parts are concatenated to the body.
 	Parts [][]byte
+	// Next, unless it is nil, follows on the same connection, and shares the write of a small frame.
+	Next *Frame
 }
 
 func (frame *Frame) computeBodySize() (size int) {

@@ -132,6 +132,17 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	})
 }
 
+func TestNextFrameFollowsOnSameConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, peers := startMesh(t, 1e5)
+		frame := buildFrame(mesh.Bulk, 1, 1<<20)
+		frame.Next = buildFrame(mesh.Control, 2, 1)
+		sender.SendFrame(0, frame)
+		require.Equal(t, uint8(1), (<-peers[0].frames).frameType)
+		require.Equal(t, receivedFrame{2, []byte{0}}, <-peers[0].frames)
+	})
+}
+
 func TestControlOvertakesPacedBulk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytesPerSecond, size = 1e6, 900_000

@@ -35,7 +35,7 @@ func (a *adversary) filterFrame(receiver protocol.MemberID, frame *mesh.Frame) *
 	switch {
 	case selected.corruptsAnswers && len(body) > 0:
 		body[len(body)-1-int(latest.Number*37%uint64(min(len(body), 96)))] ^= 1
-		return &mesh.Frame{Class: frame.Class, Type: frame.Type, Parts: [][]byte{body}}
+		return &mesh.Frame{Class: frame.Class, Type: frame.Type, Parts: [][]byte{body}, Next: frame.Next}
 	case !selected.withholdsChunks:
 		return frame
 	case frame.Type == lanedriver.FrameChunk || frame.Type == lanedriver.FrameAnnouncement:
