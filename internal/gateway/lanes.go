@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/lane/rules"
 	"laketon.example/laketon/internal/gateway/lanedriver"
 	"laketon.example/laketon/internal/gateway/lanekeys"
 	"laketon.example/laketon/internal/gateway/peer"
@@ -22,9 +23,11 @@ import (
 
 const (
 	storageKeyFileName = "storage_key"
-	// displacedBatchCount is the number of batches for which a gateway leaves the route to another one of its member.
+	// displacedBatchCount is the number of batches for which an opening gateway leaves the route to another one of its member.
 	// The stream has then applied the other's Open, or that gateway has failed.
 	displacedBatchCount = 8
+	// maxRouteLag is the number of final batches by which the stream may trail when a gateway takes the route.
+	maxRouteLag = 2
 )
 
 // checkNoPendingEntries refuses a data directory whose queue on disk has entries, which lanes would never send.
@@ -90,10 +93,13 @@ func (gateway *gateway) renewRoute(ctx context.Context, driver *lanedriver.Drive
 		}
 		gateway.ReceivesChunks.Store(active.Address == gateway.config.PeerAddress)
 		role, isRenewed := peer.RoleDrained, gateway.hasPublished() && !gateway.hasRotatedSince(own, batch)
+		// A gateway whose stream trails, as with a full disk, may have lost the lane without knowing it.
+		phase, isCurrent := driver.GetPhase(), batch.Number <= gateway.Batches.GetAppliedBatch()+uint64(batch.Parameters.SealLag)+maxRouteLag
+		mayTakeRoute := isCurrent && (phase == rules.Active || activeUntil == 0 || batch.Number > activeUntil+displacedBatchCount)
 		switch {
 		case !batch.HasMember(gateway.Member) || batch.Number <= own.Batch || isRouted && isRenewed:
 			continue
-		case !driver.IsStandby() && (isRouted || activeUntil == 0 || batch.Number > activeUntil+displacedBatchCount):
+		case phase != rules.Standby && (isRouted || mayTakeRoute || active.Address == ""):
 			role = peer.RoleActive
 		case isRenewed && own.Role == role && batch.Number < own.Batch+peer.SecondaryBatchCount/2:
 			continue

@@ -55,6 +55,57 @@ func TestFaultyGatewaysVoidNoHonestCut(t *testing.T) {
 	}
 }
 
+func TestStandbyTakesOverFromFullDiskAndKeepsTheRoute(t *testing.T) {
+	runLanes(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		active, standby := c.firms[1], c.firms[1].addGateway(c.TempDir())
+		var isDiskFull atomic.Bool
+		active.config.Testing.FaultHook = failWrites(&isDiskFull)
+		c.startAndWait(c.firms...)
+		standby.startGateway()
+		time.Sleep(12 * period)
+		isDiskFull.Store(true)
+		time.Sleep(2 * period)
+		require.Contains(c, active.getStatus().Reason, syscall.ENOSPC.Error())
+		time.Sleep(8 * period)
+		require.True(c, standby.isReady())
+		time.Sleep(8 * period) // Its storage key reaches the state in a descriptor.
+		firstBatch, p := c.chain.latest.GetValue(), standby.startProducer(1, 1)
+		time.Sleep(60 * period)
+		require.LessOrEqual(c, stopProducers(p), 3*period)
+		c.requireNoVoidBatch(standby.readStream(fmt.Sprint("from_batch=", firstBatch), firstBatch+56), firstBatch)
+	})
+}
+
+func TestWinnerOfConcurrentOpensHasTheRoute(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runLanes(t, clusterOptions{memberCount: 4, seed: seed}, func(c *cluster) {
+				gateways := []*firm{c.firms[1], c.firms[1].addGateway(c.TempDir())}
+				c.startAndWait(c.firms[0], c.firms[2], c.firms[3])
+				time.Sleep(8 * period)
+				gateways[0].startGateway()
+				time.Sleep(time.Duration(seed) * period / 2)
+				gateways[1].startGateway()
+				c.waitUntil("a gateway is ready", func() bool { return slices.ContainsFunc(gateways, (*firm).isReady) })
+				winner := gateways[slices.IndexFunc(gateways, (*firm).isReady)]
+				p := winner.startProducer(1, 1)
+				time.Sleep(12 * period)
+				require.LessOrEqual(c, stopProducers(p), 7*period)
+				require.True(c, winner.isReady())
+			})
+		})
+	}
+}
+
+func failWrites(isDiskFull *atomic.Bool) diskfault.Hook {
+	return func(operation diskfault.Operation, _ string) error {
+		if operation == diskfault.OperationWrite && isDiskFull.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+}
+
 // The seed selects the faults. Goroutines are not scheduled from it, so a seed does not replay exactly.
 func TestLanesKeepEveryAnsweredEntryOnceAndInOrder(t *testing.T) {
 	for seed := range 1 + *historyCount {
@@ -71,12 +122,7 @@ func runLanesHistory(c *cluster, seed uint64) {
 	var setConnected []func(bool)
 	for index, f := range gateways {
 		setConnected = append(setConnected, f.interceptDials())
-		f.config.Testing.FaultHook = func(operation diskfault.Operation, _ string) error {
-			if operation == diskfault.OperationWrite && isDiskFull[index].Load() {
-				return syscall.ENOSPC
-			}
-			return nil
-		}
+		f.config.Testing.FaultHook = failWrites(&isDiskFull[index])
 	}
 	gateways[1].startGateway()
 	for _, f := range c.firms {

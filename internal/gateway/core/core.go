@@ -85,6 +85,8 @@ type Services struct {
 	OrderRefusal atomic.Pointer[error]
 	// ReceivesChunks is set while peers send their chunks to this gateway, and not to another one of Member.
 	ReceivesChunks atomic.Bool
+	// StoreFailure is nil unless the last attempt to store the next batch has failed.
+	StoreFailure atomic.Pointer[error]
 	// RetainingHandoverBatch is the latest scheduled handover that is known to keep Member.
 	RetainingHandoverBatch atomic.Uint64
 	// LastRunBatch is the last batch that can deliver entries of Member, or nil unless that is leaving.

@@ -95,6 +95,9 @@ func (services *Services) CheckProgress() error {
 	case appliedBatch+MaxLagBatchCount < latest.Number:
 		return cmp.Or(streamErr, fmt.Errorf("gateway has applied_batch=%d, expected at most %d before the node's batch=%d", appliedBatch, MaxLagBatchCount, latest.Number))
 	}
+	if err := services.StoreFailure.Load(); err != nil && services.HasLanes {
+		return fmt.Errorf("the batch after applied_batch=%d cannot be stored: %s", appliedBatch, (*err).Error())
+	}
 	return services.Queue.CheckDisk()
 }
 

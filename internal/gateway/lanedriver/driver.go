@@ -111,7 +111,7 @@ func (driver *Driver) Run(ctx context.Context) {
 			resumeCount++
 			driver.broadcastFrame(&mesh.Frame{Type: FrameResume})
 		}
-		isHealthy := !driver.HasSigningFailed()
+		isHealthy := !driver.HasSigningFailed() && driver.StoreFailure.Load() == nil
 		driver.updateMachine(func(now time.Duration) {
 			driver.machine.SetHealthy(isHealthy)
 			driver.reportOpenBatches(now)

@@ -29,11 +29,11 @@ type ownerState struct {
 	queuedWeight    int
 }
 
-// IsStandby reports whether peers should route to another gateway of the member.
-func (driver *Driver) IsStandby() bool {
+// GetPhase returns that of the gateway's role, as of the applied batch.
+func (driver *Driver) GetPhase() rules.Phase {
 	driver.mutex.Lock()
 	defer driver.mutex.Unlock()
-	return driver.owner.role.Phase == rules.Standby
+	return driver.owner.role.Phase
 }
 
 // RefuseNewKeys makes reason, which is permanent, the answer to a new key whenever the gateway is active.

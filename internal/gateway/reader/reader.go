@@ -170,10 +170,16 @@ func (reader *Reader) applyBatch(ctx context.Context, final finalBatch, applied 
 		reader.Logger.Warn("leader sealed an invalid batch", "batch", outcome.Batch, "leader", final.batch.Header.Leader, "violation", final.content.Violation)
 	}
 	isStored := reader.retryStep(ctx, core.OperationDisk, outcome.Batch-1, func() error {
-		if err := reader.Queue.ApplyBatch(outcome.Batch, deliveries); err != nil {
+		err := reader.Queue.ApplyBatch(outcome.Batch, deliveries)
+		if err == nil {
+			err = reader.Batches.AppendBatch(outcome, final.content, deliveries)
+		}
+		if err != nil {
+			reader.StoreFailure.Store(&err)
 			return err
 		}
-		return reader.Batches.AppendBatch(outcome, final.content, deliveries)
+		reader.StoreFailure.Store(nil)
+		return nil
 	})
 	if isStored && reader.Lanes != nil {
 		reader.Lanes.HandleApplied(applied)
