@@ -62,6 +62,7 @@ bypass the code under test, and `synctest` cannot advance its clock while a goro
 | `gateway.TestFirmRemovedWhileDownLearnsOutcomeOfEachEntry` | It slept one period, which could end exactly at a slot, and then the third entry was sent too. | It waits until the second entry is sent, and then withholds certificates from the gateway. 120 of 120 runs passed under `-race` with `GOMAXPROCS=1` on busy cores, against 54 of 60. |
 | `evidencelog.TestTornEntryLosesOnlyItself` | Zero padding restores an entry whose random checksum ends in zero. | It expects the entry exactly when the padded file contains all of it. 3,000 of 3,000 runs passed, against 2,990. |
 | `cli.TestEncryptedKeysStartAndRotate` | It failed once on a 5 s HTTP timeout. A node runs scrypt on its rotated key file inside the request, so on a busy machine `members submit` can fail for a rotation that the node accepts. This was found by reading; the failure was not reproduced. | A rotation has 30 s by default, and the server extends its write deadline. `client.TestRotationWaitsForNodeThatDecryptsItsKeyFile` checks the timeout. |
+| `remote.TestIdleConnectionsDoNotKeepNodeOut` | Under `-race`, beside seven other tests on four cores, its 600 dials took about 10 s, and the signer closes an idle connection after 5 s. | It no longer runs in parallel with the package's clusters. |
 
 ## Open
 

@@ -353,8 +353,8 @@ func TestSignerRefusesUnlistedCertificateAndOtherNetwork(t *testing.T) {
 	}
 }
 
+// The test is not parallel: beside other clusters, each dial waits for the Go scheduler, and the idle connections time out first.
 func TestIdleConnectionsDoNotKeepNodeOut(t *testing.T) {
-	t.Parallel()
 	f := createFixture(t, nodetest.GetParameters())
 	address := f.createSigner(0).startProcess().config.ListenAddress
 	f.StartMember(0)
