@@ -33,16 +33,18 @@ Every check is now a step. The groups have fixed shares of the cores, so no simu
 
 | Group | Cores of 32 | Steps at once | Its largest steps, with CPU time |
 | --- | --- | --- | --- |
-| Independent of real time | 15 | 3 | `simulation-tests` 2,450 s, `simulator-mutations` 990 s, `race-simulated` 880 s, `second-verifier` 430 s, `lint` 370 s |
+| Independent of real time | 15 | 3 | `simulation-tests` 2,450 s, `simulator-mutations` 1,100 s, `race-simulated` 1,100 s, `test-examples` 1,040 s, `second-verifier` 430 s, `lint` 370 s |
 | Clusters at short periods | 8 | 1 | `race` 1,390 s, `integration-tests` 950 s |
-| Scripts | 9 | 4 | each under 200 s, except `fault-scenarios` and `client-memory` |
+| Scripts | 9 | 4 | `fault-scenarios` 500 s, and each other about 200 s or less |
 
 - **The full steps repeat the short tier.** Running only what `-short` skips would save about 250 s of CPU time, and need a list of names that could miss a test.
   One pattern divides the packages, so none is in neither step. The remaining way into no tier is a skip for lack of a flag, which needs a line in `.ci/support/opt-in-tests.txt`.
   A first version required a line for every skip, and would have failed on a kernel before 6.15.
 - **No new network namespaces.** `devnet` reserves its ports across processes, and the steps with fixed ports already had their own namespace.
 - **Steps that run npm work in a copy,** so any two can run at once.
-- **`clients` has cores of its own.** Beside another step on four cores, an application started too late for a seal, and the step allows no void batch.
+- **`clients` and `client-memory` run with the clusters, one at a time.** Beside another step on four cores, an application started too late for a seal,
+  and `clients` allows no void batch. `client-memory` missed its 2 s by 50 ms at a load average of 270, while a third of the vote log's syncs took over 100 ms.
+  All groups share the disk, so that cause remains possible.
 - **The line length is checked only in lines that changed after a fixed commit,** because about 1,900 older lines exceed it.
 
 ## Slow tests
@@ -66,5 +68,6 @@ bypass the code under test, and `synctest` cannot advance its clock while a goro
 
 ## Open
 
+- The short tier syncs to the disk. While other jobs saturated that, `gateway` exceeded a timeout of 4 minutes.
 - `nodetest` permits retries for 15 s after any delay of 10 ms, which on a busy host is always.
 - Most gateway tests still stage their events by sleeping on the simulated clock.
