@@ -59,6 +59,18 @@ func (v *Voter) takeChainedAnchor() {
 	v.payload.Stamps.ScheduleLateRoot(parent, coordinator)
 }
 
+// maySendChainedAnchor reports whether the coordinator cannot blame this member for anchor. It excuses a convicted ticket only in
+// an anchor from the previous round. If the signer has answered later than that, the ticket must be valid after the prepared header.
+func (v *Voter) maySendChainedAnchor(anchor *protocol.Anchor) bool {
+	m := v.member
+	if anchor.Round > m.Round {
+		return true
+	}
+	parent := m.FindPreparedHeader(anchor.Round - 1)
+	index, _ := m.Verifier.MemberSet.FindIndex(anchor.Ticket.Member)
+	return parent != nil && !parent.Convicted.Contains(index)
+}
+
 // canReuseChainedAnchor reports whether the chained anchor is signed, and still valid in the current attempt.
 // The tip may be another header than the one that this member voted for, and may convict the holder of the cited ticket.
 func (v *Voter) canReuseChainedAnchor() bool {

@@ -161,7 +161,9 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 	switch {
 	case message.Batch == m.Child.Batch+1 && message.Round >= m.Round && v.chained.isFor(message.Batch, message.Round):
 		v.chained.result = &result
-		v.router.SendChainedAnchor(func() bool { return v.attempt != current }, message, v.chained.coordinator)
+		if v.maySendChainedAnchor(&message.Anchor) {
+			v.router.SendChainedAnchor(func() bool { return v.attempt != current }, message, v.chained.coordinator)
+		}
 	case message.Ticket != nil && m.IsConvicted(message.Ticket.Member):
 		// The tip has changed while the signer held the request.
 	case message.Batch != m.Child.Batch:
