@@ -33,6 +33,8 @@ func TestFetchingHandoversDoesNotWidenTimeAnswer(t *testing.T) {
 		require.NoError(t, err)
 		nodeClient, err := client.New(trust, cluster.Members[0].APIURL)
 		require.NoError(t, err)
+		// With the default timeout, the client would fetch the handovers before a slow answer has arrived.
+		nodeClient.RequestTimeout = 5 * time.Second
 		nodeClient.HTTPClient.Transport = observingTransport(func(request *http.Request) {
 			if request.URL.Path == "/v1/handovers" {
 				fetchedAt = time.Now()

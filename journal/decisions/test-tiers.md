@@ -65,6 +65,8 @@ bypass the code under test, and `synctest` cannot advance its clock while a goro
 | `evidencelog.TestTornEntryLosesOnlyItself` | Zero padding restores an entry whose random checksum ends in zero. | It expects the entry exactly when the padded file contains all of it. 3,000 of 3,000 runs passed, against 2,990. |
 | `cli.TestEncryptedKeysStartAndRotate` | It failed once on a 5 s HTTP timeout. A node runs scrypt on its rotated key file inside the request, so on a busy machine `members submit` can fail for a rotation that the node accepts. This was found by reading; the failure was not reproduced. | A rotation has 30 s by default, and the server extends its write deadline. `client.TestRotationWaitsForNodeThatDecryptsItsKeyFile` checks the timeout. |
 | `remote.TestIdleConnectionsDoNotKeepNodeOut` | Under `-race`, beside seven other tests on four cores, its 600 dials took about 10 s, and the signer closes an idle connection after 5 s. | It no longer runs in parallel with the package's clusters. |
+| `client.TestFetchingHandoversDoesNotWidenTimeAnswer` | It failed once while the disk was saturated. By reading: after 3 s without an answer, the client probes for handovers, so their fetch preceded the answer. | A fixed timeout of the same length, which has no probe. |
+| `cli.TestDocumentedFilesSufficeForCompleteAudit` | In the same run, the cluster certified too few batches for the documented `seal` and its 10 s. | None: the command must refuse then. |
 
 ## Open
 
