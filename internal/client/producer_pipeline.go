@@ -50,7 +50,8 @@ type attempt struct {
 func (producer *Producer) runPipelines(ctx context.Context) error {
 	sender := &pipeline{Producer: producer, inFlightLimit: maxInFlightCount}
 	for {
-		gateway, _, err := producer.selector.selectGateway(ctx)
+		gateway, status, err := producer.selector.selectGateway(ctx)
+		hasLeft := err == nil && status.State == document.GatewayLeft
 		if err == nil {
 			err = fmt.Errorf("gateway %s: %w", gateway.getURL(), sender.sendRequests(ctx, gateway))
 		}
@@ -58,6 +59,8 @@ func (producer *Producer) runPipelines(ctx context.Context) error {
 			return context.Cause(ctx)
 		} else if isPermanentFailure(err) {
 			return err
+		} else if hasLeft && hasProblemType(err, document.ProblemNotFinal, document.ProblemCatchingUp, document.ProblemSuperseded) {
+			return fmt.Errorf("the member has left, and only another member's stream shows the outcome of the unanswered entries: %w", err)
 		} else if producer.options.ReportFailure != nil {
 			producer.options.ReportFailure(err)
 		}

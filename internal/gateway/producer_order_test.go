@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -30,21 +31,25 @@ func (transport *slowUploadTransport) RoundTrip(request *http.Request) (*http.Re
 	return transport.RoundTripper.RoundTrip(request)
 }
 
+func (f *firm) newClientProducer(transport http.RoundTripper) *client.Producer {
+	nodes, err := client.New(f.chain.sets[0].Trust, "http://node.invalid")
+	require.NoError(f, err)
+	nodes.AllowsCleartextToken, nodes.HTTPClient = true, &http.Client{Transport: transport}
+	connected, err := nodes.NewGateway("http://api."+f.getListenAddress(), token)
+	require.NoError(f, err)
+	producer, err := client.NewProducer(client.ProducerOptions{Gateways: []*client.Gateway{connected}})
+	require.NoError(f, err)
+	f.Cleanup(producer.Close)
+	return producer
+}
+
 func TestKeyOfAnotherApplicationLetsNoRequestOfProducerOvertake(t *testing.T) {
 	for name, hasLanes := range map[string]bool{"runs": false, "lanes": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4, hasLanes: hasLanes}, func(c *cluster) {
 				f := c.firms[0]
 				c.startAndWait(c.firms...)
-				nodes, err := client.New(c.chain.sets[0].Trust, "http://node.invalid")
-				require.NoError(c, err)
-				nodes.AllowsCleartextToken = true
-				nodes.HTTPClient = &http.Client{Transport: &slowUploadTransport{RoundTripper: c.client.Transport, slowPostNumber: 2}}
-				connected, err := nodes.NewGateway("http://api."+f.getListenAddress(), token)
-				require.NoError(c, err)
-				producer, err := client.NewProducer(client.ProducerOptions{Gateways: []*client.Gateway{connected}})
-				require.NoError(c, err)
-				defer producer.Close()
+				producer := f.newClientProducer(&slowUploadTransport{RoundTripper: c.client.Transport, slowPostNumber: 2})
 				sendKeys := func(keys ...string) {
 					for _, key := range keys {
 						_, err := producer.SendEntry(c.Context(), document.PostedEntry{Key: key, Data: []byte{1}}, 1)
@@ -85,5 +90,23 @@ func TestRetryAtSecondGatewayOfLeavingFirmGetsNo410WhileFirstDelivers(t *testing
 			return problem == document.ProblemMemberLeaving
 		})
 		c.requireProblem("", second.startPost(c.Context(), "", retried))
+	})
+}
+
+func TestProducerEndsAtLeaverWithUndecidedEntries(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	edits := []testnet.Edit{{Rotating: []protocol.MemberID{0}}, {Leaving: []protocol.MemberID{4}}}
+	runLanes(t, clusterOptions{memberCount: 5, edits: edits}, func(c *cluster) {
+		leaver := c.firms[4]
+		c.startAndWait(c.firms...)
+		c.stallStream()
+		c.firms[1].stopGateway()
+		producer := leaver.newClientProducer(c.client.Transport)
+		pending, err := producer.SendEntry(c.Context(), document.PostedEntry{Key: "undecided", Data: []byte{1}}, 1)
+		require.NoError(c, err)
+		ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+		defer cancel()
+		_, err = pending.WaitForFinality(ctx)
+		require.ErrorContains(c, err, "only another member's stream shows the outcome")
 	})
 }

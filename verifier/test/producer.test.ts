@@ -31,6 +31,7 @@ class GatewayModel {
   readonly queuedIds = new Set<string>();
   activeHost = 'a';
   silentHost = '';
+  hasLeft = false;
   members: Record<string, number> = { a: 1, b: 1 };
   conflictingKey = '';
   getArrivalMillis = (_: PostBody) => 0;
@@ -56,7 +57,8 @@ class GatewayModel {
     const waitAtHost = (condition: () => boolean) => waitUntil(() => host !== this.silentHost && condition(), signal);
     await waitAtHost(() => true);
     const isActive = host === this.activeHost;
-    const status = { state: isActive ? 'ready' : 'superseded', member: this.members[host], applied_batch: 6 };
+    const state = isActive ? 'ready' : 'superseded';
+    const status = { state: this.hasLeft ? 'left' : state, member: this.members[host], applied_batch: 6 };
     if (pathname === '/v1/status') return Response.json(status);
     if (!isActive) return buildProblem(503, 'superseded');
     const posted: PostBody = JSON.parse(new TextDecoder().decode(body as Uint8Array));
@@ -172,6 +174,14 @@ test('a producer never posts at a gateway of another member', TIMEOUT, async (co
   Object.assign(model, { pending: [], activeHost: 'b', members: { a: 1, b: 2 } });
   await waitUntil(() => failures.some((failure) => failure.includes('member=2, expected 1')));
   assert.deepEqual(model.pending, []);
+});
+
+test('a producer ends if its member has left with undecided entries', TIMEOUT, async (context) => {
+  const { model, sendKey } = startProducer(context);
+  const pending = await sendKey('undecided');
+  await waitUntil(() => model.pending.length === 1);
+  Object.assign(model, { pending: [], activeHost: '', hasLeft: true });
+  await assert.rejects(pending.waitForFinality(), /the member has left/);
 });
 
 test('a permanent refusal ends a producer before later entries', TIMEOUT, async (context) => {

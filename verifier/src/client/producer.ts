@@ -30,6 +30,8 @@ const PROBE_MILLIS = 2000;
 const MAX_RETRY_DELAY_MILLIS = 1000;
 const USABLE_STATES = ['ready', 'leaving', 'left'];
 const OVERLOAD_CODES = ['overloaded', 'not-final', 'predecessor-unknown'];
+/** A gateway in the state left repeats these refusals without end. */
+const UNDECIDED_CODES = ['not-final', 'catching-up', 'superseded'];
 
 /** The error of every call after Producer.close, and of the entries that were not answered before it. */
 export class ProducerClosedError extends Error {}
@@ -172,9 +174,17 @@ export class Producer {
   async #runPipelines(): Promise<void> {
     this.#isSending = true;
     while (this.#requests.length > 0) {
+      let hasLeft = false;
       try {
-        await this.#sendRequests((await this.#selectGateway()).gateway);
+        const { gateway, status } = await this.#selectGateway();
+        hasLeft = status.state === 'left';
+        await this.#sendRequests(gateway);
       } catch (error) {
+        if (hasLeft && error instanceof ProblemError && UNDECIDED_CODES.includes(error.code)) {
+          throw new Error("the member has left, and only another member's stream shows the outcome of the unanswered entries", {
+            cause: error,
+          });
+        }
         const isOverloaded = error instanceof ProblemError && OVERLOAD_CODES.includes(error.code);
         if (isOverloaded) this.#inFlightLimit = Math.max(1, this.#inFlightLimit >> 1);
         await this.#waitBeforeRetry(error);
