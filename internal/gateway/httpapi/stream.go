@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"net/http"
 	"strconv"
@@ -140,5 +139,5 @@ func appendEntryLine(line []byte, batch, index uint64, delivery *entry.Delivery)
 		}
 		line = append(line, character)
 	}
-	return append(hex.AppendEncode(append(line, `","data":"`...), delivery.Entry.GetData()), "\"}\n"...)
+	return append(appendHex(append(line, `","data":"`...), delivery.Entry.GetData()), "\"}\n"...)
 }
