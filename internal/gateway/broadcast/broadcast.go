@@ -23,10 +23,11 @@ import (
 const (
 	announcementPrefixSize = 8 + 4 + 4
 	relayPrefixSize        = 4 + 8 + 4
-	// Each group of relayed shards costs a frame for every member. Groups are minRelayInterval apart, and further
-	// in a set for which that would exceed maxRelayFramesPerSecond.
-	minRelayInterval        = 25 * time.Millisecond
-	maxRelayFramesPerSecond = 3000
+	// The least time between two groups of relayed shards, each of which costs a frame for every member, grows from
+	// minRelayInterval to maxRelayInterval at largeMemberCount. See journal/decisions/lanes-on-sockets.md.
+	minRelayInterval = 25 * time.Millisecond
+	maxRelayInterval = 250 * time.Millisecond
+	largeMemberCount = 300
 	// relayFrameSize is the size from which a relay frame takes no further shard.
 	relayFrameSize = 256 << 10
 	// retention is the time for which the shards of a message wait for the others.
@@ -126,14 +127,19 @@ func (broadcaster *Broadcaster) RunRelay(ctx context.Context) {
 			broadcaster.deleteExpired(now.Add(-retention))
 		case <-broadcaster.hasRelays:
 			broadcaster.sendRelays()
-			memberCount := len(broadcaster.options.GetLatestMemberSet().Members)
-			channels.WaitForDelay(ctx, max(minRelayInterval, time.Duration(memberCount)*time.Second/maxRelayFramesPerSecond))
+			channels.WaitForDelay(ctx, computeRelayInterval(len(broadcaster.options.GetLatestMemberSet().Members)))
 		}
 	}
 	broadcaster.mutex.Lock()
 	broadcaster.isStopped = true
 	broadcaster.mutex.Unlock()
 	broadcaster.decoders.Wait()
+}
+
+// computeRelayInterval is quadratic, because the other frames of a slot also take more of a gateway's time in a larger set.
+func computeRelayInterval(memberCount int) time.Duration {
+	share := min(1, float64(memberCount)/largeMemberCount)
+	return max(minRelayInterval, time.Duration(share*share*float64(maxRelayInterval)))
 }
 
 func (broadcaster *Broadcaster) sendRelays() {

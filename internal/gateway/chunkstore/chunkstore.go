@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
@@ -39,6 +40,8 @@ type Options[Chunk any] struct {
 	MaxCacheSize int
 	SegmentSize  int64
 	FaultHook    diskfault.Hook
+	// GetSyncInterval returns the least time from the start of one sync to that of the next.
+	GetSyncInterval func() time.Duration
 	// EncodeChunk returns the parts whose concatenation DecodeChunk accepts.
 	EncodeChunk func(*Chunk) [][]byte
 	DecodeChunk func(encoded []byte) (protocol.Hash, *Chunk, error)

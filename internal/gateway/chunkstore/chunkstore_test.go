@@ -59,6 +59,7 @@ func openStore(t testing.TB, options chunkstore.Options[testChunk]) *testStore {
 			store.failureCount.Add(1)
 		}
 	}
+	options.GetSyncInterval = func() time.Duration { return 10 * time.Millisecond }
 	options.EncodeChunk = func(chunk *testChunk) [][]byte { return [][]byte{chunk.id[:], chunk.content} }
 	options.DecodeChunk = func(encoded []byte) (protocol.Hash, *testChunk, error) {
 		id := protocol.Hash(encoded)

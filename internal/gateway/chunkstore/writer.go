@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	// syncInterval is the least time from the start of one sync to that of the next.
-	syncInterval = 10 * time.Millisecond
-	retryDelay   = 250 * time.Millisecond
+	retryDelay = 250 * time.Millisecond
 	// slackSegmentCount is the size of deleted chunks, in segments, that never causes a copy.
 	slackSegmentCount = 4
 	// recordOverhead exceeds the bytes that a record adds to its chunk.
@@ -56,7 +54,7 @@ func (store *Store[Chunk]) recordWrite(written *storedChunk[Chunk], number uint6
 // RunWriter syncs the added chunks, and deletes the files of deleted ones, until ctx ends. It repeats a failed write.
 func (store *Store[Chunk]) RunWriter(ctx context.Context) {
 	for channels.WaitForSignal(ctx, store.hasWork) {
-		startTime, delay := time.Now(), syncInterval
+		startTime, delay := time.Now(), store.options.GetSyncInterval()
 		// Deleting first frees a full disk.
 		if err := errors.Join(store.deleteSegments(), store.writeChunks()); err != nil {
 			store.options.ReportFailure(err)

@@ -21,6 +21,10 @@ const (
 	minCodedSize = 32 << 10
 	// maxWholeUploadTime is about what coding costs in relays' delay and a second trip. A chunk whose copies take longer is coded.
 	maxWholeUploadTime = 20 * time.Millisecond
+	// The chunks of a large set arrive throughout a slot, and would keep the disk syncing without a pause.
+	minSyncInterval       = 10 * time.Millisecond
+	maxSyncInterval       = 30 * time.Millisecond
+	syncIntervalPerMember = 100 * time.Microsecond
 	// maxChunkReadsPerSecond applies to all peers together.
 	maxChunkReadsPerSecond = 32
 )
@@ -29,6 +33,10 @@ const (
 func (driver *Driver) openChunkStore(ctx context.Context) bool {
 	options := chunkstore.Options[lane.Chunk]{
 		Directory: driver.options.Directory, SegmentSize: driver.options.SegmentSize, FaultHook: driver.options.FaultHook,
+		GetSyncInterval: func() time.Duration {
+			memberCount := driver.Chain.GetLatest().Verifier.GetMemberCount()
+			return min(maxSyncInterval, max(minSyncInterval, time.Duration(memberCount)*syncIntervalPerMember))
+		},
 		EncodeChunk: (*lane.Chunk).EncodeParts,
 		DecodeChunk: func(encoded []byte) (protocol.Hash, *lane.Chunk, error) {
 			chunk, err := lane.DecodeChunk(encoded)
