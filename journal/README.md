@@ -30,6 +30,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Silent collectors and coordinators](decisions/silent-collectors.md)
 - [Timeouts that cover the tail](decisions/steady-timeouts.md)
 - [One common, adaptive lead](decisions/common-lead.md)
+- [One owner for delivery](decisions/one-router.md)
 
 ## Restarts and signers
 

@@ -70,6 +70,28 @@ A longer lead gains nothing more. With `-stall-interval 700ms` and three seeds o
 | 40 | 646 / 733 | 99.6 | 227 / 462 | 1,050 / 1,505 |
 | 80 | 703 / 750 | 97.5, with one retried batch | 230 / 922 | 1,098 / 1,741 |
 
+## On one host
+
+72 real processes at six sites with impairments, in the pipelined round of version 3, with 360 time and stamp requests a second. 23 are silent, and each member stalls every second.
+One build had a switch for each rule. Runs of 140 slots alternated on an idle host of 32 cores, five clusters at once. The floor was 165 to 175 / 345 to 365. No run broke a promise.
+
+| Seed | Rule | Median anchor | Served, % | Wait | Time request | Final seal | Frames of a member, mean / most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | constant | -397 | 88.8 | 352 / 886 | 1,048 / 1,736 | 1,342 / 1,979 | 276 / 673 |
+| | adaptive | -653 | 95.8 | 277 / 703 | 1,245 / 1,769 | 1,282 / 1,876 | 300 / 726 |
+| | and second roots | -608 | 99.3 | 251 / 477 | 1,081 / 1,572 | 1,253 / 1,734 | 316 / 804 |
+| 2 | constant | -398 | 96.3 | 334 / 592 | 1,032 / 1,572 | 1,327 / 1,590 | 268 / 748 |
+| | adaptive | -611 | 99.8 | 231 / 435 | 1,146 / 1,671 | 1,233 / 1,693 | 283 / 828 |
+| | and second roots | -561 | 96.6 | 236 / 974 | 983 / 1,474 | 1,234 / 1,834 | 287 / 809 |
+| 3 | constant | -399 | 96.0 | 303 / 1,026 | not comparable | 1,286 / 2,038 | 257 / 553 |
+| | adaptive | -541 | 99.4 | 227 / 474 | 1,081 / 1,507 | 1,225 / 1,474 | 267 / 756 |
+| | and second roots | -554 | 91.9 | 270 / 974 | not comparable | 1,269 / 1,971 | 270 / 591 |
+
+The lead lowers the median wait by 75 to 103 ms, and delays the median time request by 114 to 197. Second roots win back about 165 of that in the two comparable pairs, of which 50 are a shorter lead.
+In the runs marked not comparable, the summary held the latency of refusals. The two rows with a p99 of 974 lost slots, and so did a row without second roots. They were not traced, so a cost of second roots is not excluded.
+
+Without faults, the anchors stayed at -396 to -397 in three runs, which served every slot with waits of 93 to 100 / 188 to 214, and time requests of 737 to 786 / 1,081 to 1,146.
+
 ## On separate machines
 
 `worst-day-silent` with 300 members on 60 machines, in the pipelined round of version 3. Each row is one run of 100 slots, and the builds also differ by a quarter of an hour of other commits.
@@ -89,4 +111,5 @@ The median prepare vote now leaves at -248, when the time bound first allows it,
 - **The busiest firm refuses requests at peak load.** On 60 machines with a third silent and stalls, 2.7% of all requests got 503, all on one machine, in 26 of 50 s.
   A request waits up to 1.4 s, so that firm's 3,750 a second need 5,250 waiting ones, and its bursts about 10,900. The limit is 5,120. This is inferred from the rates, since the history lacks the refusals' text.
   A waiting HTTP/1.1 connection takes 33 KiB of the [clients' 400 MiB](api-memory.md), so enough of them need about 500 MiB, or a wait without a goroutine. Neither was tried.
+- Under stalls the time request's p99 was 1,376 ms on separate machines, but 1,474 to 1,572 on one host, against a target of 1,450.
 - Sets above 384 members send no second roots.

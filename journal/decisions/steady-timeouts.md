@@ -36,6 +36,22 @@ and *lying coordinators* is `lying_coordinators -slots 300`. Times are in ms.
 **No rule gains by itself.** Together they shorten the tail, and do not make lying coordinators cheaper. A few long gaps decide each row, and the runs diverge to
 other coordinator orders, so differences of a point are noise. With a stall every 3.5 s, an earlier form of all three raised 98.3% to 99.7%, and cut the failed rounds from 30 to 9.
 
+## Stalls on real processes
+
+72 members in three regions with both losses and a stall every 2 s, without the pipelined round. 23 liars complain falsely, withhold votes, and are silent as collectors and coordinators.
+Runs of 140 slots alternated on an idle host of 32 cores, beside four other clusters. Times are in ms, as p50 / p99.
+
+| Seed | Rules | Served, % | Wait | Floor | Longest gap | Time request | Final seal p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | none | 99.99 | 132 / 335 | 83 / 241 | 1,005 | 655 / 1,343 | 1,097 |
+| | all three | 100 | 112 / 260 | 78 / 233 | 858 | 639 / 1,278 | 765 |
+| 2 | none | 100 | 106 / 287 | 63 / 228 | 821 | 622 / 1,245 | 791 |
+| | all three | 100 | 107 / 279 | 65 / 229 | 836 | 622 / 1,245 | 1,164 |
+| 3 | none | 100 | 109 / 253 | 72 / 214 | 797 | 622 / 1,245 | 746 |
+| | all three | 100 | 108 / 262 | 72 / 216 | 766 | 622 / 1,310 | 759 |
+
+**These runs show neither a gain nor a loss.** The host's own delays explain the first row. A false deposition occurs about once in 150 simulated slots of the old rules, so they are too short.
+
 ## Overload on real processes
 
 90 processes in three regions were confined to one core for 20 s of a 28 s run, on a host with other jobs. The builds alternated. The last two also ignored the backoff.
