@@ -97,6 +97,22 @@ func reportVoting(f *fixture) {
 	}
 }
 
+func stallVotingMembers(fromSeconds, toSeconds float64) func(*fixture) {
+	return func(f *fixture) {
+		reportVoting(f)
+		for _, member := range honestMembers {
+			f.addStall(member, fromSeconds, toSeconds)
+		}
+	}
+}
+
+func breakRouteOfVotingMembers(fromSeconds, toSeconds float64, members ...protocol.MemberID) func(*fixture) {
+	return func(f *fixture) {
+		reportVoting(f)
+		f.addFault(history.FaultBrokenRoute, fromSeconds, toSeconds, members...)
+	}
+}
+
 func electLowestTicket(header *protocol.Header) {
 	network := getNetwork()
 	computeTicket := func(member protocol.MemberID) []byte {
@@ -270,6 +286,16 @@ var mutations = []mutation{
 	{name: "proved member never convicted", expected: []string{"progress", "proved_convicted"}, editHeader: clearConvictions, editRun: func(f *fixture) { f.extendRun(73.6) }},
 	{name: "conviction not yet due", expected: []string{"progress"}, editHeader: clearConvictions, editRun: func(f *fixture) { f.extendRun(73.5) }},
 	{name: "leaders chosen without regard to tickets", expected: []string{"lowest_ticket"}, editRun: reportVoting},
+	{name: "tickets of stalled members passed over", editRun: stallVotingMembers(0, 25)},
+	{name: "tickets passed over after stalls", expected: []string{"lowest_ticket"}, editRun: stallVotingMembers(11, 12)},
+	{name: "tickets passed over while a liar stalls", expected: []string{"lowest_ticket"}, editRun: func(f *fixture) {
+		reportVoting(f)
+		f.addStall(5, 0, 25)
+	}},
+	{name: "tickets behind a broken route passed over", editRun: breakRouteOfVotingMembers(0, 25, honestMembers...)},
+	{name: "tickets passed over after a broken route", expected: []string{"lowest_ticket"},
+		editRun: breakRouteOfVotingMembers(1, 2, honestMembers...)},
+	{name: "tickets passed over beside a broken route", expected: []string{"lowest_ticket"}, editRun: breakRouteOfVotingMembers(0, 25, 5, 6)},
 	{name: "lowest honest ticket leads", editHeader: electLowestTicket, editRun: reportVoting},
 	{name: "liar leads most batches", expected: []string{"unbiased_leaders"}, editHeader: func(header *protocol.Header) {
 		if header.Batch != ticketBatch {
@@ -315,6 +341,18 @@ var mutations = []mutation{
 			func(record *history.Record) { record.At = getSlotStart(2).Add(751 * time.Millisecond) })
 	}},
 	{name: "seal of a crashed leader voided", editHeader: voidSecondBatch, editRun: func(f *fixture) { f.addFault(history.FaultDown, 0.7, 0.9, 2) }},
+	{name: "seal behind a broken route voided", editHeader: voidSecondBatch, editRun: func(f *fixture) {
+		f.addFault(history.FaultBrokenRoute, 0.7, 0.9, 2, 3)
+	}},
+	{name: "seal voided beside a broken route", expected: []string{"timely_seals"}, editHeader: voidSecondBatch, editRun: func(f *fixture) {
+		f.addFault(history.FaultBrokenRoute, 0.7, 0.9, 3, 4)
+	}},
+	{name: "seal voided before a broken route", expected: []string{"timely_seals"}, editHeader: voidSecondBatch, editRun: func(f *fixture) {
+		f.addFault(history.FaultBrokenRoute, 4, 5, 2, 3)
+	}},
+	{name: "seal of a stalled leader voided", expected: []string{"timely_seals"}, editHeader: voidSecondBatch, editRun: func(f *fixture) {
+		f.addStall(2, 0.7, 0.9)
+	}},
 	{name: "timely seal refused", expected: []string{"timely_seals"}, editRun: func(f *fixture) {
 		f.editRecords(selectAnswers(1, history.RequestPutSeal), func(record *history.Record) { record.Answer.Outcome = "seal-too-late" })
 	}},

@@ -336,9 +336,7 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 	case *wire.Proposal:
 		statement = body.Statement
 		o.recordProposal(p.id, body)
-		parent := body.Header.Batch - 1
-		hasCommittedParent := parent <= o.getCommittedCount() && body.Header.ParentHash == o.chain[parent].hash
-		if p.isHonest() && hasCommittedParent && body.Header.HistoryRoot != o.chain[parent].history.ComputeRoot() {
+		if expected, isKnown := o.findHistoryRoot(&body.Header); p.isHonest() && isKnown && body.Header.HistoryRoot != expected {
 			o.reportViolation(PropertyChain, "member=%d proposed a false history root for batch=%d", p.id, body.Header.Batch)
 		}
 	case *wire.Seal:
@@ -363,6 +361,21 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 	if p.isHonest() && !slices.Contains(o.histories[p.id].statements[o.getRound(statement)], statement) {
 		o.reportViolation(PropertyDurability, "member=%d sent a %s that its signer did not return", p.id, statement)
 	}
+}
+
+// findHistoryRoot returns the history root that header must have. The parent of a pipelined header may never be committed.
+func (o *oracle) findHistoryRoot(header *protocol.Header) (root protocol.Hash, isKnown bool) {
+	hasCommittedParent := func(child *protocol.Header) bool {
+		return child.Batch-1 <= o.getCommittedCount() && child.ParentHash == o.chain[child.Batch-1].hash
+	}
+	parent := o.proposals[header.ParentHash]
+	if !hasCommittedParent(header) && parent != nil && hasCommittedParent(parent.header) {
+		return o.chain[parent.header.Batch-1].history.AppendHeader(header.ParentHash).ComputeRoot(), true
+	}
+	if header.Batch-1 > o.getCommittedCount() {
+		return root, false
+	}
+	return o.chain[header.Batch-1].history.ComputeRoot(), true
 }
 
 func (o *oracle) recordProposal(proposer protocol.MemberID, proposal *wire.Proposal) {
