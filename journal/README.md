@@ -154,5 +154,6 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Promises weakened after commit 0fbfac0](decisions/weakened-promises.md)
 - [Restoring a network whose recent batches are lost](decisions/lost-open-batches.md)
 - [The pipelined round](decisions/pipelined-round.md)
+- [An independent check of the pipelined round](decisions/independent-check-of-pipelined-round.md)
 - [Cheaper lying coordinators](decisions/lying-coordinators.md)
 - [One pause detector, and library rate limiters](decisions/pause-and-rate-limits.md)
