@@ -1,7 +1,7 @@
 # Review of the checks that changed after 981e2424
 
 A model that had not written the changes read every hunk that removes a line from a test, a scenario, the simulator's oracle, the lab's checker or a CI step,
-up to commit 93897c9f. It did not read tests that were only added. The question was whether each check is as strict as before.
+up to commit c86c68f4. It did not read tests that were only added. The question was whether each check is as strict as before.
 
 ## Weaker, and restored
 
@@ -13,8 +13,10 @@ up to commit 93897c9f. It did not read tests that were only added. The question 
 
 | Check | Change | Reason |
 | --- | --- | --- |
-| Oracle: the history root of an honest proposal | judged only if its parent is the committed header | A pipelined proposal can extend a parent that never commits. The root of every prepared header is still checked. |
+| Oracle: the history root of an honest proposal | judged only if the oracle knows the history of its parent | A pipelined proposal can extend a parent that never commits. The root of every prepared header is still checked. |
 | Oracle: the batch of a prepared header | may be the child of a prepared header | Only in pipelined scenarios, for a parent of the previous round that is no handover. |
+| Oracle: how early a header's anchors may be | the lead applies to any time in the first slot after the parent, not only to its start | Only for a first attempt in a pipelined scenario. It follows a change of that round's time rule. |
+| The lanes' mutation check | searches on until the expected property is violated | The expected properties are unchanged, and without the flag every violation fails. |
 | Checker: lowest ticket, timely seals, complete streams, gateway presence | excuse a member during its stall, broken route, stopped gateway or slow gateway disk | Only these new faults excuse, and no earlier scenario has them. |
 | Checker: identical streams | a hash of 64 bits instead of 256 | It compares the records of honest members. |
 | Checker: an entry's latency | from its due instant to the last stream | This is stricter, at unchanged limits. |
