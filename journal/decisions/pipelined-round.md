@@ -46,6 +46,7 @@ The model in `consensus/safety/votingmodel` visits every execution of four membe
 The model takes horizons and reservations as invariants of each state. It does not replay a lost log, which `restart` has its own models for.
 
 With `-pipelined`, 3,000 seeds of `TestSeeds`, 600 of `TestCombinedSeeds` and 1,500 each of the move and handover suites passed, at about commit 8e852a8a.
+Another 1,000, 200 and 500 seeds, without the move suite, passed at about 3b4261e4.
 Six lying behaviours know the rules. The suites now draw the switch for half of their seeds. On real processes, a cluster test restarts members with an uncommitted parent and hands over,
 and the scenario `pipelined-faults` runs the new lies.
 
@@ -62,8 +63,15 @@ Real processes on 60 machines, 300 members at six sites, 99 silent, stalls and p
 | with the [common lead](common-lead.md) | 99.85 | 248 / 431 | 983 / 1,376 | 1,247 / 1,428 |
 
 The second row also has the [steadier timeouts](steady-timeouts.md). The gain of the early anchors without the other rules was not measured.
-All rows precede the window for late first attempts, which is under "Failures". In the simulator with the same members, version 2 and two seeds of 150 slots,
-a first form of that window and the end of the skip loop together raised the served share from 96.65 to 98.78%, and cut the wait from 319 / 1,678 to 329 / 503.
+All rows precede the window for late first attempts, which is under "Failures".
+
+The simulator isolates the switch. Its case `sites_silent` has the same members, and ran with stalls, version 2 and two seeds of 150 slots:
+
+| Switch | Served, % | Wait | Longest gap | Failed rounds |
+| --- | --- | --- | --- | --- |
+| off | 11.6 | 726 / 3,431 | 3,893 | 18 |
+| on, without that window and with the skip loop; an earlier build | 96.65 | 319 / 1,678 | 3,200 | not recorded |
+| on | 98.99 | 318 / 500 | 913 | 0 |
 
 **At 90 members the switch gains almost nothing,** because the second longest of 61 stalls is short. On one quiet host of 32 cores, with 29 silent, three alternating runs of 100 slots each:
 
@@ -73,6 +81,7 @@ a first form of that window and the end of the skip loop together raised the ser
 | on | 99.97 to 99.98 | 185 to 191 | 390 to 397 | 1,278 | 1,318 to 1,350 |
 
 **The cost.** A header that is prepared but not committed now takes a complaint and a skip phase before its repeat, where the repeat used to follow the commit wait at once.
+With a third of 30 members silent, a reboot of one more delayed the next commit by up to 1,645 in 8 simulated reboots, against 500 with the switch off. This was not traced.
 A commit vote's log record is as large as a prepare vote's.
 
 ## Failures and wrong guesses
@@ -94,8 +103,8 @@ A commit vote's log record is as large as a prepare vote's.
 
 - **The key must be equal on all members, and must stay on.** A member without it does not keep invariant 1, and the network can stall for good: `known_pipelined_switch_test.go` in the simulator.
   When the key is deleted, the deferral and the commit vote's record must become unconditional.
-- Some simulator tests describe the unpipelined round and fail with `-pipelined`. They must be settled before the default changes:
-  `TestHonestMembersResumeWhileLiarsAreSilent/rolling_reboot`, `TestStallNamesItsTrueReason/delay`, `TestRepeatThatComesToNothingCostsNoTimeout`,
-  `TestKnownIssueKilledCoordinatorCostsSlotWithSlowSyncs`, and two overload tests at 90% capacity.
+- Three simulator tests fail with `-pipelined`, and must be settled before the default changes. Two show regressions: `TestHonestMembersResumeWhileLiarsAreSilent/rolling_reboot` has the reboots above,
+  and `TestStallNamesItsTrueReason/delay` reports `no_quorum` for a slow network. `TestRepeatThatComesToNothingCostsNoTimeout` assumes the unpipelined repeat.
+  Two overload tests at 90% capacity failed narrowly on an earlier build, and were not run again.
 - The skip loop is fixed only with the key on.
 - [Lying coordinators](lying-coordinators.md) still cost more than the target allows.
