@@ -32,7 +32,7 @@ The model in `consensus/safety/votingmodel` visits every execution of four membe
 | unpipelined | 80 thousand | 1.8 million |
 | pipelined | 120 thousand | 2.7 million |
 | with abstentions and one rolled-back log | 1.1 million | 27.7 million |
-| with those and a handover | 1.0 million | not run to its end |
+| with those and a handover | 1.0 million | 24.1 million |
 
 | Change of a rule | The model finds | The simulator's mutation |
 | --- | --- | --- |
