@@ -262,7 +262,8 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 func (gateway *gateway) openStores() (err error) {
 	config, testing := &gateway.config, &gateway.config.Testing
 	queueOptions := queue.Options{
-		Directory: config.DataDirectory, Member: gateway.Member, ReportFailure: func(err error) { gateway.ReportFailure(core.OperationDisk, err) },
+		Directory: config.DataDirectory, Member: gateway.Member,
+		ReportFailure:  func(err error) { gateway.ReportFailure(core.OperationDisk, err) },
 		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
 	}
 	if err := gateway.setKeyFloor(&queueOptions); err != nil {
