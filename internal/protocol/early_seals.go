@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"iter"
+	"math"
 	"sort"
 )
 
@@ -137,10 +138,10 @@ func (store *TrustStore) GetSealLag(batch uint64) uint64 {
 }
 
 // FindRecordingBatch returns the first batch whose header has the outcome of batch as its SealDigest. Until store
-// has the handovers up to that batch, the result may be too low.
+// has the handovers up to that batch, the result may be too low. It saturates, because a peer can choose batch.
 func (store *TrustStore) FindRecordingBatch(batch uint64) uint64 {
-	recordingBatch := batch + store.GetSealLag(batch)
-	for recordingBatch < batch+store.GetSealLag(recordingBatch) {
+	recordingBatch := batch + min(store.GetSealLag(batch), math.MaxUint64-batch)
+	for recordingBatch < math.MaxUint64 && recordingBatch-batch < store.GetSealLag(recordingBatch) {
 		recordingBatch++
 	}
 	return recordingBatch

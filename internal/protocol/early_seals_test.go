@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -179,5 +180,14 @@ func TestDefaultVersion3KeepsTheSealDeadlineOfVersion2(t *testing.T) {
 		require.Equal(t, version2.ComputeSealDeadline(), version3.ComputeSealDeadline())
 		version3.MaxRoundLeadMillis = version3.RoundLeadMillis
 		require.Equal(t, version2.ComputeSealDeadline()+version2.GetPeriod(), version3.ComputeSealDeadline())
+	}
+}
+
+// A lying member chooses the batch of its seal statement. An overflow must not start a search through the chain.
+func TestRecordingBatchDoesNotOverflow(t *testing.T) {
+	history := buildSealHistory(0, protocol.FormatV2, 2)
+	for distance := range uint64(protocol.MaxSealLag + 2) {
+		batch := math.MaxUint64 - distance
+		require.Equal(t, batch+min(distance, 4), history.trust.FindRecordingBatch(batch), "batch=%d", batch)
 	}
 }
