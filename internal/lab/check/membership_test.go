@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -62,4 +63,33 @@ func TestSlotsFollowThePeriodAndMembersInForce(t *testing.T) {
 	assert.Equal(t, 84, figures.SlotCount)
 	assert.Equal(t, 4*84+3, figures.ServedPairCount)
 	assert.Equal(t, []float64{1, 1}, []float64{figures.ServedShare, figures.BatchShare})
+}
+
+// The handover, batch 4, decides batch 2 and has the early seal of batch 3. The seal lag then rises from 2 to 3.
+func TestEachHeaderRepeatsTheFinalOutcomesAcrossARaisedSealLag(t *testing.T) {
+	t.Parallel()
+	for name, editHeader := range map[string]func(*protocol.Header){
+		"unchanged":             nil,
+		"void becomes sealed":   editBatch(5, func(header *protocol.Header) { header.SealDigest = new(getDigest(2)) }),
+		"early seal is missing": editBatch(5, func(header *protocol.Header) { header.EarlySeals[1] = nil }),
+	} {
+		parameters := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}.UpgradeFormat(80)
+		f := newEmptyFixture(t, testnet.NewWithKeys(5, parameters, deriveKeys))
+		f.run.Duration = convertSeconds(4)
+		chain, next := f.network.HandOver(testnet.Edit{Parameters: new(parameters.UpgradeToVersion3(3))},
+			editBatch(4, func(header *protocol.Header) { header.EarlySeals[0] = new(getDigest(3)) }))
+		chain = append(chain, next.BuildChain(4, func(header *protocol.Header) {
+			if header.Batch == 6 {
+				header.SealDigest = new(getDigest(3))
+			} else if editHeader != nil {
+				editHeader(header)
+			}
+		})...)
+		for _, certificate := range chain {
+			f.addEvent(history.Instant(1000*certificate.Header.TimeUnixMillis).Add(deliveryDelay), 0, "", f.buildCertificate(certificate))
+		}
+		handovers := f.storeDocument(document.NewHandovers(f.network.Trust, 0))
+		f.addAnswer(getInstant(2), history.Answer{Kind: history.RequestHandovers, Document: handovers})
+		assert.Equal(t, editHeader != nil, slices.Contains(f.checkHistory().ListViolations(), "one_seal"), name)
+	}
 }

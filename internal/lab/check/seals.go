@@ -24,6 +24,27 @@ func (c *chainIndex) findRecordingHeader(batch uint64) *certifiedHeader {
 	return c.byBatch[c.trust.FindRecordingBatch(batch)]
 }
 
+// checkRepeatedOutcomes compares header with its parent, for the batches that both cover in version 3.
+func (c *sealChecker) checkRepeatedOutcomes(result *Result, header *certifiedHeader) {
+	parent := c.byBatch[header.Batch-1]
+	if parent == nil {
+		return
+	}
+	requireSame := func(batch uint64, actual, expected *protocol.Hash) {
+		result.judgeCase(formatSeal(actual) == formatSeal(expected),
+			"batch=%d was final as %s, and header %d has it as %s", batch, formatSeal(expected), header.Batch, formatSeal(actual))
+	}
+	sealLag := uint64(c.getParameters(header.Header).SealLag)
+	if sealLag > uint64(c.getParameters(parent.Header).SealLag) {
+		requireSame(header.Batch-sealLag, header.SealDigest, parent.SealDigest)
+	}
+	for batch, digest := range parent.IterateEarlySeals() {
+		if header.Batch-batch < sealLag {
+			requireSame(batch, header.FindEarlySeal(batch), digest)
+		}
+	}
+}
+
 func (c *sealChecker) checkSealAgreement(result *Result) {
 	outcomes, submitted := make(map[uint64]string), make(map[uint64][]protocol.Hash)
 	for _, record := range c.Records {
@@ -39,6 +60,7 @@ func (c *sealChecker) checkSealAgreement(result *Result) {
 		}
 	}
 	for _, header := range c.batches {
+		c.checkRepeatedOutcomes(result, header)
 		for batch, digest := range header.IterateEarlySeals() {
 			if recording := c.findRecordingHeader(batch); recording != nil {
 				result.judgeCase(formatSeal(recording.SealDigest) == formatSeal(digest),

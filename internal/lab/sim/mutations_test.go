@@ -108,6 +108,8 @@ var mutations = []mutation{
 	newDirectedMutation("early_seal_marks", "TestEarlySealsOfVersion3AreAuthenticAndFinal",
 		substitution{"internal/protocol/early_seals.go", " && h.RepeatedSeals == derived.RepeatedSeals", ""},
 		substitution{votesPath, "\texpected.EarlySeals, ", "\texpected.RepeatedSeals = actual.RepeatedSeals\n\texpected.EarlySeals, "}),
+	newDirectedMutation("due_seal_mark", "TestEarlySealsOfVersion3AreAuthenticAndFinal",
+		substitution{"internal/protocol/early_seals.go", "h.RepeatedSeals = 1 << fieldCount", "h.RepeatedSeals = 0"}),
 	newDirectedMutation("raised_seal_lag", "TestUpgradeToVersion3KeepsEverySealAcrossPowerLoss",
 		substitution{"internal/protocol/early_seals.go", "h.SealDigest = parent.SealDigest", "h.SealDigest = nil"}),
 	newMutation("seal_signature", "forged_seal", "none", disableCondition(payloadPath, "!review.HasValidSeal")),

@@ -31,6 +31,7 @@ func (o *oracle) checkSeals(header, parent *protocol.Header) {
 	if header.RaisesSealLag {
 		o.simulation.counts["raised seal lag"]++
 	}
+	o.checkSealMarks(header, parent)
 	for distance := uint64(1); distance <= protocol.MaxSealLag; distance++ {
 		batch := header.Batch - distance
 		expected, wasFinal := inherited[batch]
@@ -67,6 +68,26 @@ func (o *oracle) checkSeals(header, parent *protocol.Header) {
 			o.reportViolation(PropertySeal, "batch=%d has an early seal at distance=%d, expected none with version=%s sealLag=%d",
 				header.Batch, distance, parameters.Format, sealLag)
 		}
+	}
+}
+
+// checkSealMarks derives the marks from which streams select their events, without [protocol.Verifier.DeriveChild].
+func (o *oracle) checkSealMarks(header, parent *protocol.Header) {
+	parameters := o.getParameters(header)
+	isRaised := parameters.SealLag > o.getParameters(parent).SealLag
+	var expected uint8
+	for batch := range o.listOutcomes(parent) {
+		if distance := header.Batch - batch; distance <= uint64(parameters.SealLag) && parameters.Format >= protocol.FormatV3 {
+			expected |= 1 << (distance - 1)
+		}
+	}
+	// The due batch of a raise is marked also if it precedes batch 1.
+	if isRaised {
+		expected |= 1 << (parameters.SealLag - 1)
+	}
+	if header.RepeatedSeals != expected || header.RaisesSealLag != isRaised {
+		o.reportViolation(PropertySeal, "batch=%d has repeatedSeals=%#b raisesSealLag=%t, expected %#b and %t",
+			header.Batch, header.RepeatedSeals, header.RaisesSealLag, expected, isRaised)
 	}
 }
 
