@@ -144,6 +144,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An independent check of the promises](decisions/independent-check.md)
 - [An independent check of version 2 and the gateway](decisions/independent-check-version-2.md)
 - [An independent check of the tools, the changed tests and the last changes](decisions/independent-check-final.md)
+- [An independent check of format version 3](decisions/independent-check-of-version-3.md)
 - [Every scenario, the earlier bugs, and an upgrade](decisions/every-scenario.md)
 - [Reviews by models that had not written the code](decisions/independent-review.md)
 - [Review of the tests that changed since 24168be](decisions/review-changed-tests.md)
