@@ -14,7 +14,7 @@ It judged promises and no timing. The scripts were temporary, and each case ran 
 
 ## Compatibility with 981e2424
 
-Its devnet ran four members with gateways, took entries and stopped. The checked commit then ran in the same directory.
+Its devnet ran four members with gateways, took entries and stopped. The checked commit then ran in the same directory. A repetition with 75cc9200 passed too.
 
 - All members voted. The old certificates, seals, event stream, entry streams and entry proofs were unchanged. Four entries that were posted just before the stop became final.
 - After more entries and a handover within version 2, both verifiers of both commits accepted 318 documents: certificates, early, recorded and void seals, leaderless rounds and entry proofs.
@@ -36,7 +36,7 @@ Its devnet ran four members with gateways, took entries and stopped. The checked
 ## Changed oracles and tests
 
 For versions 1 and 2, the simulator's seal oracle, the lab's seal checks and the behaviours in `parent_seals.go` are as strict as in 981e2424, by reading.
-The four earlier mutations of seals and the three of version 3 are detected. The stricter oracle passes 120 seeds of version 3 in each round.
+The four earlier mutations of seals, the ported one of `internal/evidence` and the three of version 3 are detected. The stricter oracle passes 120 seeds of version 3 in each round.
 `TestSuccessorRules`, `TestEarlySealIsFinalAtOnceAndMustBeRepeated` and `TestVerifiersRefuseBundleThatContradictsEarlySeal` keep their cases.
 
 The corpus keeps all 1,500 named cases. Four changed from valid to refused, because the member set of batch 43 is now retired.
@@ -48,4 +48,4 @@ They have an extreme round or time, and batch 59 repeats them in version 3. The 
 - A header that convicts more than two members, on real processes. That code was only read.
 - A firm with a gateway that leaves in the change that raises the lag.
 - The status page, the old TypeScript client, and stored data of releases before 981e2424.
-- The mutation of parent seals in `internal/evidence`, and the oracle's allowances for the pipelined round.
+- The oracle's allowances for the pipelined round.
