@@ -50,7 +50,7 @@ Runs of 140 slots alternated on an idle host of 32 cores, beside four other clus
 | 3 | none | 100 | 109 / 253 | 72 / 214 | 797 | 622 / 1,245 | 746 |
 | | all three | 100 | 108 / 262 | 72 / 216 | 766 | 622 / 1,310 | 759 |
 
-**These runs show neither a gain nor a loss.** The host's own delays explain the first row. A false deposition occurs about once in 150 simulated slots of the old rules, so they are too short.
+**These runs show neither a gain nor a loss.** The host's own delays explain the first row. Without the rules, a round fails about once in 130 simulated slots, so these runs are too short.
 
 ## Overload on real processes
 
@@ -70,3 +70,8 @@ The simulator's overload tests keep their limits.
   their samples stretched every timeout, and one gap lasted 18 s. By itself the rule served 92.9% instead of 96.2%.
 - **Prompt complaints that also ignored the backoff.** The backoff alone covers delays that no sample shows. With prepare votes that take 330 ms, the cluster then never stopped deposing coordinators: `sim.ClusterTooSlowForItsTimeoutsSettles`.
 - **Doubling on a local network.** With syncs of 200 ms, `sim.SlownessThatAllMembersMeasureDeposesNoCoordinator` had two failed rounds.
+
+## Open
+
+- Gaps of about 2 s still occurred on real processes at six sites with a third silent, without the pipelined round. They were not traced, or compared with commit 981e2424.
+- In the simulator, a member that a stall makes read a proposal late refuses it as stale and skips. With a bare quorum that fails the round of an honest coordinator, whatever the timeouts are.
