@@ -114,7 +114,7 @@ type Pacemaker struct {
 	// needlessRepeatRound is the latest round after such a one that was committed nonetheless.
 	skippedPreparedRound, needlessRepeatRound uint64
 	lateBatch                                 lateBatch
-	// failedRound is the latest round that this member skipped although its coordinator was linked.
+	// failedRound is the latest round that this member skipped although its coordinator was linked and its parent was not overdue.
 	failedRound uint64
 }
 
@@ -141,7 +141,7 @@ func (p *Pacemaker) StartRound() {
 	p.enteredAt, p.skips, p.abstentions, p.timeouts = m.Now.Monotonic, retrySchedule{}, retrySchedule{}, timeouts{}
 	p.extension, p.hasCommitWaitEnded = 0, false
 	releasedAt := p.enteredAt
-	if header := m.FindPreparedHeader(m.Round - 1); header != nil {
+	if header := m.FindPreparedHeader(m.Round - 1); header != nil && !p.isSkippedChild(header) {
 		releasedAt = max(releasedAt, m.ConvertToMonotonic(header.TimeUnixMillis))
 	} else if m.IsPipelined {
 		// A round that extended a header may be skipped before the commit certificate of that header is due. Only the next one waits.
@@ -157,6 +157,12 @@ func (p *Pacemaker) StartRound() {
 	timeout := m.GetPhaseTimeout(1)
 	p.commitWaitEndsAt = releasedAt + min(max(p.enteredAt-p.Slot.GetTimeoutStart(), timeout*7/4), timeout*5/2) + m.GetQueueingDelay()
 	p.commitDueAt = p.commitWaitEndsAt
+}
+
+// isSkippedChild reports whether header, which the previous round prepared, extends an uncommitted parent. Its certificate is
+// deferred, so a skip certificate has ended that round, and no commit certificate for header will arrive.
+func (p *Pacemaker) isSkippedChild(header *protocol.Header) bool {
+	return p.member.IsPipelined && header.Batch > p.member.Head.Header.Batch+1
 }
 
 // getCommitDeadline returns the end of the wait of rule 1 for a header that has been the tip, which may outlast the next round.
@@ -315,7 +321,8 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 				p.isSkipQuorumTimed, p.skip.sentAt = true, max(p.skip.sentAt, m.Now.Monotonic)
 			}
 			decision.SkipNumber = p.skips.takeTurn(m)
-			if coordinator.IsLinked() && !m.IsSilent(coordinator) {
+			// A missing commit certificate does not count for the backoff, although the tip's repeat needs this round to be skipped.
+			if coordinator.IsLinked() && !m.IsSilent(coordinator) && !isTipOverdue {
 				p.failedRound = m.Round
 			}
 		}

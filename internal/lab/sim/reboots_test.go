@@ -17,8 +17,9 @@ func rebootMember(m *member) {
 	m.ensureProcess()
 }
 
-func startClusterWithSilentLiars(t *testing.T, memberCount int) *Simulation {
+func startClusterWithSilentLiars(t *testing.T, memberCount int, isPipelined bool) *Simulation {
 	scenario := newLyingScenario(1, memberCount)
+	scenario.IsPipelined = scenario.IsPipelined || isPipelined
 	scenario.LyingCoordinatorCount = new(0)
 	s := startCluster(t, scenario)
 	setBehaviours(t, s, "silence")
@@ -48,16 +49,19 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 		outage, timeout       time.Duration
 		// isQuorumLeft is set if the cluster advances without the targets. A rebooted one then waits for the rounds that its previous boot had reserved.
 		isQuorumLeft bool
+		isPipelined  bool
 	}{
-		"one reboots":    {rebootMember, 1, 1, 0, 770 * time.Millisecond, true},
-		"two reboot":     {rebootMember, 2, 1, 0, selectScale(2570*time.Millisecond, 5500*time.Millisecond), false},
-		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, selectScale(2500*time.Millisecond, 2800*time.Millisecond), false},
-		"two pause":      {pauseMember, 2, 1, 30 * time.Second, 2640 * time.Millisecond, false},
-		"rolling reboot": {rebootMember, 1, 8, 0, 1010 * time.Millisecond, true},
+		"one reboots":    {rebootMember, 1, 1, 0, 770 * time.Millisecond, true, false},
+		"two reboot":     {rebootMember, 2, 1, 0, selectScale(2570*time.Millisecond, 5500*time.Millisecond), false, false},
+		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, selectScale(2500*time.Millisecond, 2800*time.Millisecond), false, false},
+		"two pause":      {pauseMember, 2, 1, 30 * time.Second, 2640 * time.Millisecond, false, false},
+		"rolling reboot": {rebootMember, 1, 8, 0, 1010 * time.Millisecond, true, false},
+
+		"pipelined rolling reboot": {rebootMember, 1, 8, 0, 1010 * time.Millisecond, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startClusterWithSilentLiars(t, selectScale(30, 300))
+			s := startClusterWithSilentLiars(t, selectScale(30, 300), test.isPipelined)
 			var longest time.Duration
 			for targets := range slices.Chunk(s.listMembers((*member).isHonest)[:test.groupSize*test.groupCount], test.groupSize) {
 				for _, m := range targets {
@@ -97,7 +101,7 @@ func TestKnownIssueReservedRoundsDelayRebootedMembers(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startClusterWithSilentLiars(t, test.memberCount)
+			s := startClusterWithSilentLiars(t, test.memberCount, false)
 			targets, batch, startedAt := s.listMembers((*member).isHonest)[:test.rebootCount], s.oracle.getCommittedCount()+1, s.now
 			for _, m := range targets {
 				rebootMember(m)
