@@ -187,12 +187,27 @@ func TestRequestsOfOneMemberLeaveTheOthersTheirShare(t *testing.T) {
 // The commit certificate is so late that some members prepare a repeat, which uses up their vote in the next round.
 func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 	t.Parallel()
+	requireNoTimeoutAfterUnusedRepeat(t, isPipelinedByDefault)
+}
+
+func TestUnusedPipelinedRepeatCostsNoTimeout(t *testing.T) {
+	t.Parallel()
+	requireNoTimeoutAfterUnusedRepeat(t, true)
+}
+
+func requireNoTimeoutAfterUnusedRepeat(t *testing.T, isPipelined bool) {
 	const memberCount = 31
 	for _, repeaterCount := range []int{memberCount / 2, memberCount} {
-		s := startHealthyCluster(t, 1, memberCount)
+		scenario := NewHealthyScenario(1, memberCount)
+		scenario.IsPipelined = isPipelined
+		s := startCluster(t, scenario)
 		s.runFor(20*s.getPeriod() - s.getPhase() - s.getPeriod()/10)
 		slow, repeatVoteCount := s.getCoordinator(), 0
 		standby := s.getSuccessor(slow)
+		if isPipelined {
+			// The round of the child is skipped first, so the repeat is in the batch's third attempt.
+			standby = s.getSuccessor(standby)
+		}
 		delayMessages(s, map[string]time.Duration{"commit certificate": 260 * time.Millisecond})
 		removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 			kind := getMessageKind(message)
