@@ -81,7 +81,6 @@ The simulator isolates the switch. Its case `sites_silent` has the same members,
 | on | 99.97 to 99.98 | 185 to 191 | 390 to 397 | 1,278 | 1,318 to 1,350 |
 
 **The cost.** A header that is prepared but not committed now takes a complaint and a skip phase before its repeat, where the repeat used to follow the commit wait at once.
-With a third of 30 members silent, a reboot of one more delayed the next commit by up to 1,645 in 8 simulated reboots, against 500 with the switch off. This was not traced.
 A commit vote's log record is as large as a prepare vote's.
 
 ## Failures and wrong guesses
@@ -97,14 +96,35 @@ A commit vote's log record is as large as a prepare vote's.
 - Two headers for an epoch's last batch give one seed but may exclude different members, so the cached coordinator order also depends on that bitmap.
 - A limit on the opening that counted from the head's certificate would open the child of a late header too early. It applies only once the tip is committed.
 - An early anchor may cite a ticket that another variant of the parent convicts. The coordinator ignores it without blame, and its sender anchors again.
+- **One reboot delayed the next commit by 1,645,** against 500 with the switch off, while a third of 30 members were silent. The reboot lost a commit vote, and there were two causes.
+  The child was prepared and then skipped, and its header started a new commit wait, for a certificate that could not come: 490.
+  And each round that was skipped to repeat its parent counted as failed, so reboots started the backoff, which raises the commit wait from 158 to 438.
+  With the first fix alone, the delay was 1,153. In 24 seeds of 8 reboots, the longest delay exceeded 1,010 in 6 seeds with that fix, in 1 with both, and in 1 with the switch off.
 - [A lone skip vote started a loop](../bugs/standby-repeats-every-round.md) of needless repeats.
 
 ## Open
 
 - **The key must be equal on all members, and must stay on.** A member without it does not keep invariant 1, and the network can stall for good: `known_pipelined_switch_test.go` in the simulator.
   When the key is deleted, the deferral and the commit vote's record must become unconditional.
-- Three simulator tests fail with `-pipelined`, and must be settled before the default changes. Two show regressions: `TestHonestMembersResumeWhileLiarsAreSilent/rolling_reboot` has the reboots above,
-  and `TestStallNamesItsTrueReason/delay` reports `no_quorum` for a slow network. `TestRepeatThatComesToNothingCostsNoTimeout` assumes the unpipelined repeat.
-  Two overload tests at 90% capacity failed narrowly on an earlier build, and were not run again.
+- **A slow network can be reported as `no_quorum`,** so `TestStallNamesItsTrueReason/delay` fails with `-pipelined`. A member reports `network_delay` only after it has refused a header's time,
+  and the pipelined round refuses none in that run. Three of seven members skip a round that is then prepared, so they attempt its repeat while four attempt its child.
+  The three skip the next round 400 before the others, and their fourth skip vote without a certificate means `no_quorum`.
+- **Overload costs more,** so cases of three overload tests fail with `-pipelined`. The table has the range over five seeds of 40 members, as a share of the possible batches, with a limit of 0.7.
+
+  | Packet cap, % of the need | Off | On | On, without the rules of `pacemaker/lateness.go` |
+  | --- | --- | --- | --- |
+  | 90 | 0.67 to 0.82 | 0.60 to 0.67 | 0.56 to 0.77 |
+  | 50 | 0.72 to 0.95 | 0.66 to 0.92 | 0.72 to 0.85 |
+  | 30 | 0.77 to 1.04 | 0.55 to 0.66 | 0.66 to 0.82 |
+  | 70, a third silent | 0.40 to 0.77 | 0.05 to 0.56 | 0.05 to 0.77 |
+
+  - Those rules depose honest coordinators, because a packet cap slows the prepare phase much more than the commit phase that should excuse it. At a cap of 90, 12 to 14 rounds fail, 5 to 7 without the rules, and 2 to 3 with the switch off.
+    The rules were left, because they shorten the terms of lying coordinators.
+  - In the run with 0.05, the same 7 of 27 honest members refuse three headers, which are dated 1.1 to 2.3 s after their anchors. Each such round lasts 4 to 6 s, because it needs the skip votes of the other 20.
+    Why only those seven refuse was not traced. Neither the window for late first attempts nor the longer anchor lifetime causes it.
+  - At 90% of the needed processor time, members send 1.31 to 1.35 times the frames of a healthy slot, against 1.13 with the switch off and a limit of 1.3. Most of the excess is prepare votes, commit votes, commit certificates and tickets.
+    It remains without any failed round, and its cause was not traced.
+
+  `known_pipelined_test.go` in the simulator reproduces both issues. They must be settled before the default changes.
 - The skip loop is fixed only with the key on.
 - [Lying coordinators](lying-coordinators.md) still cost more than the target allows.

@@ -24,6 +24,8 @@ var isOverloadSwept = flag.Bool("sweep-overload", false, "run TestOverloadSweep"
 type overloadCase struct {
 	isPacketCap, isOneSite, hasSilentThird bool
 	capacityPercent                        int
+	// isPipelined selects the pipelined round also without -pipelined.
+	isPipelined bool
 }
 
 func (c overloadCase) String() string {
@@ -42,6 +44,7 @@ func (c overloadCase) buildScenario(seed uint64, memberCount int) Scenario {
 	scenario := NewRegionalScenario(seed, memberCount)
 	scenario.CoreCount, scenario.SealDelay = 1, 50*time.Millisecond
 	scenario.Parameters = protocol.GetDefaultParameters().UpgradeFormat(80)
+	scenario.IsPipelined = scenario.IsPipelined || c.isPipelined
 	if c.isOneSite {
 		setRoundTrips(&scenario, 0, 0, 0)
 	}
