@@ -70,6 +70,9 @@ bypass the code under test, and `synctest` cannot advance its clock while a goro
 
 ## Open
 
+- `gateway.TestWinnerOfConcurrentOpensHasTheRoute` failed 3 of 160 runs of its first seed at d757df51, under `-race` with `GOMAXPROCS=1`. Two gateways of one firm
+  start at once. In the one log that was read, the slower became a standby, opened the lane again 0.2 s later, and replaced the running winner.
+- The line length is checked from a commit after 981e2424, and about 57 longer lines were added or changed in between.
 - The short tier syncs to the disk. While other jobs saturated that, `gateway` exceeded a timeout of 4 minutes.
 - `nodetest` permits retries for 15 s after any delay of 10 ms, which on a busy host is always.
 - Most gateway tests still stage their events by sleeping on the simulated clock.
