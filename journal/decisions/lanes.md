@@ -47,6 +47,10 @@ and that commit's `laketon verify` accepted the proofs of both. No entry was pen
 | Heartbeats to 16 rotating witnesses | Built first. Review found that 64 liars with consecutive indexes cover four batches. |
 | **16 random witnesses, and a poll of all before a takeover** | It costs 16 frames a batch. A simulated takeover takes 2.5 to 3.0 s at a round trip of 160 ms. |
 
+Witnesses first kept one heartbeat for each generation. A gateway that started late opened a generation that another already held, and its heartbeats replaced the holder's.
+Its next poll then found none that verified, and it superseded a running gateway: in 3 of 160 runs of a test with real gateways. The simulation had missed it,
+because it allows takeovers while faults last. Witnesses now keep a heartbeat for each chunk key.
+
 ## Overload
 
 Simulated: 13 members, 5 of them posting, `L` = 4 MiB, a round trip of 80 ms, one seed. Figures are the final share of the downlink's rate over 30 s.
@@ -95,6 +99,20 @@ Those runs had `L` = 20 MiB. With 4 MiB, which these processors carry, four time
 Before that last change, on real processes, 12 firms at six emulated sites shared 3 cores of a busy host. In single runs of 50 batches, the void ones fell from 29 to 7 at 15,000 entries a second,
 and from 37 to 17 at 40,000. The final rates rose only from 4,000 to 5,200, and from 2,100 to 2,900, so this is no proof that throughput holds.
 
+## Overload on real processes
+
+13 firms, their nodes and the load generator on 8 cores of a quiet host, on loopback and tmpfs, `L` = 20 MiB: `laketon devnet --lanes` and `laketon-lab entries`, 15 s after 6 s of warm-up.
+Three alternating runs. The later commit has the reactions to void batches, and also other changes to frames and to the stream's encoding.
+
+| Offered a second | b1ad589d: final a second; p99 in s; void batches of 30 | cfabaad7 |
+| --- | --- | --- |
+| 50,000 of 200 bytes | all; 1.5, 1.3, 1.3; none | all; 1.3, 1.3, 1.3; none |
+| 100,000 | 70,300, all, all; 15.2, 1.8, 1.9; 7, 0, 0 | all; 1.7, 2.4, 1.7; none |
+| 200,000 | 55,400, 108,000, 82,300; backlog; 20, 4, 4 | 119,900, 116,000, 150,800; backlog; 1, 1, 1 |
+| 15,000 of 2 kB, one firm | 9,200, 13,000, 12,500; backlog; none | 12,000, 11,600, 13,600; backlog; none |
+
+One firm alone misses 15,000 a second, for a cause that is not yet measured. No batch was void, and its own stream was nearly always the last, which points at its gateway and not at its allowance.
+
 ## Found by the simulation
 
 An owner replaced its collection every 24 batches to keep the tip fresh, which restarted a timeout that slow samples had raised above that. It never repeated a lost chunk.
@@ -122,6 +140,7 @@ With 100 members, of which 33 sent their chunks to just enough signers, and a ro
 
 - If `L` exceeds what the processors carry, overload voids about a sixth of the simulated batches. A cut needs priority over chunks in the gateway's own work.
 - Gateways refuse lanes while `pending/` has entries. The simulation queues those first, under the assumption that the firm runs one gateway until they are final. Nothing enforces that yet.
+- One firm alone reaches 11,600 to 13,600 entries of 2 kB a second. Its gateway has not been profiled.
 - Liars that reopen in every batch cost each storer up to 64 proofs of possession a slot.
 - Each batch record holds all lanes, 68 kB at 300 members, although their keys rarely change.
 - Simulated liars answer repair quickly or never. Those that answer just before each timeout are untested, and so are uplink limits and the relays' enforcement of allowances.

@@ -45,14 +45,15 @@ func buildCut(memberCount int) *lane.Cut {
 func listMessages() []lane.Message {
 	first := buildChunk(firstTip, 16384, 16384, 5)
 	second := buildChunk(first.Header.BuildTip(0), 1)
-	tip, heartbeat := second.Header.BuildTip(9), &lane.Heartbeat{Generation: 1, Batch: 2, Signature: protocol.Signature{3}}
+	tip := second.Header.BuildTip(9)
+	heartbeat := &lane.Heartbeat{ChunkKey: protocol.PublicKey{1}, Batch: 2, Signature: protocol.Signature{3}}
 	return []lane.Message{
 		&lane.AckRequest{Tip: tip}, &lane.Ack{Tip: tip, Share: protocol.VoteShare{1}},
 		&lane.Certified{Tip: tip, Signers: protocol.NewBitmap(9, 8), Signature: protocol.VoteSignature{2}},
 		&lane.Open{Member: 1, Generation: 2, Batch: 3, ChunkKey: protocol.PublicKey{4}, Signature: protocol.Signature{5}},
 		&lane.GetHeaders{ID: tip.ID, BaseHeight: 1}, &lane.Headers{Chain: []lane.Header{*second.Header, *first.Header}},
 		&lane.GetPiece{ID: tip.ID, Index: 2}, (&lane.GetPiece{Index: 2}).BuildAnswer(first), &lane.NotFound{ID: tip.ID, Index: 3},
-		heartbeat, &lane.GetHeartbeat{Generation: 1, Batch: 3}, &lane.HeartbeatReport{Heartbeat: heartbeat},
+		heartbeat, &lane.GetHeartbeat{ChunkKey: protocol.PublicKey{1}, Batch: 3}, &lane.HeartbeatReport{Heartbeat: heartbeat},
 	}
 }
 

@@ -113,30 +113,34 @@ type NotFound GetPiece
 // Transcode implements [codec.Value].
 func (answer *NotFound) Transcode(c *codec.Codec) { (*GetPiece)(answer).Transcode(c) }
 
-// Heartbeat shows that the process with the chunk key of Generation was running and healthy after Batch was certified.
+// Heartbeat shows that the process with ChunkKey was running and healthy after Batch was certified.
 type Heartbeat struct {
-	Generation, Batch uint64
-	Signature         protocol.Signature
+	ChunkKey  protocol.PublicKey
+	Batch     uint64
+	Signature protocol.Signature
 }
 
 // Transcode implements [codec.Value].
 func (heartbeat *Heartbeat) Transcode(c *codec.Codec) {
-	c.Uint64(&heartbeat.Generation)
+	heartbeat.ChunkKey.Transcode(c)
 	c.Uint64(&heartbeat.Batch)
 	heartbeat.Signature.Transcode(c)
 }
 
 // BuildMessage returns the bytes that the chunk key signs.
 func (heartbeat *Heartbeat) BuildMessage() []byte {
-	return domainHeartbeat.BuildMessage(&GetHeartbeat{Generation: heartbeat.Generation, Batch: heartbeat.Batch})
+	return domainHeartbeat.BuildMessage(&GetHeartbeat{ChunkKey: heartbeat.ChunkKey, Batch: heartbeat.Batch})
 }
 
-// GetHeartbeat asks, for a standby whose latest batch is Batch, for the latest heartbeat of Generation of its own member.
-type GetHeartbeat struct{ Generation, Batch uint64 }
+// GetHeartbeat asks, for a standby whose latest batch is Batch, for the latest heartbeat of its own member with ChunkKey.
+type GetHeartbeat struct {
+	ChunkKey protocol.PublicKey
+	Batch    uint64
+}
 
 // Transcode implements [codec.Value].
 func (request *GetHeartbeat) Transcode(c *codec.Codec) {
-	c.Uint64(&request.Generation)
+	request.ChunkKey.Transcode(c)
 	c.Uint64(&request.Batch)
 }
 

@@ -331,7 +331,7 @@ func (w *world) handleAsLiar(sender *process, liar protocol.MemberID, message la
 	case *lane.GetHeartbeat:
 		report := &lane.HeartbeatReport{Request: *message}
 		if w.drawChance(2) {
-			report.Heartbeat = &lane.Heartbeat{Generation: message.Generation, Batch: message.Batch}
+			report.Heartbeat = &lane.Heartbeat{ChunkKey: message.ChunkKey, Batch: message.Batch}
 		}
 		reply = report
 	}

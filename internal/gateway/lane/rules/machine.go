@@ -92,7 +92,7 @@ type peerState struct {
 	signedLane
 	laneCandidates
 	repairSource
-	// heartbeats holds the latest one of each recent generation.
+	// heartbeats holds the latest one of each recent chunk key.
 	heartbeats []*lane.Heartbeat
 }
 

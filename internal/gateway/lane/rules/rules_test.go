@@ -229,7 +229,7 @@ func FuzzMachineMessages(f *testing.F) {
 	for _, message := range []lane.Message{
 		&lane.AckRequest{Tip: chain[0].BuildTip(testBatch)}, &lane.Ack{Tip: tip}, &lane.Open{Member: 1, Generation: 2, Batch: testBatch},
 		&lane.Certified{Tip: tip, Signers: protocol.NewBitmap(4, 0, 1, 2)}, &lane.GetHeaders{ID: chain[0].ID}, &lane.NotFound{ID: tip.ID},
-		&lane.Headers{Chain: []lane.Header{*chain[2], *chain[1]}}, &lane.Heartbeat{Generation: 1}, &lane.GetHeartbeat{Generation: 1},
+		&lane.Headers{Chain: []lane.Header{*chain[2], *chain[1]}}, &lane.Heartbeat{Batch: 1}, &lane.GetHeartbeat{Batch: 1},
 		&lane.HeartbeatReport{Heartbeat: new(lane.Heartbeat)},
 	} {
 		f.Add(lane.EncodeMessage(message), lane.EncodeMessage(message))
@@ -257,4 +257,23 @@ func FuzzMachineMessages(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A process that starts late opens a generation that another already holds, and sends heartbeats until its stream shows that.
+func TestHeartbeatsOfLosingProcessDoNotReplaceThoseOfHolder(t *testing.T) {
+	witness, holder, loser := newTestMachine(4), newTestMachine(4), newTestMachine(4)
+	holder.startOpening()
+	loser.startOpening()
+	for _, sender := range []*Machine{holder, loser} {
+		sender.sendHeartbeats()
+		job := sender.actions.Jobs[0]
+		job.Run()
+		sender.HandleJob(0, job)
+		witness.HandleMessage(0, 1, sender.actions.Sends[0].Message)
+	}
+	standby, key := newTestMachine(4), holder.opener.chunkKey.GetPublicKey()
+	state := standby.getAppliedLane(0)
+	state.Generation, state.ChunkKey = holder.opener.generation, key
+	report := witness.HandleMessage(0, 1, standby.TakeActions().Sends[0].Message).(*lane.HeartbeatReport)
+	require.True(t, testKeys.VerifySignature(key, report.Heartbeat.BuildMessage(), report.Heartbeat.Signature))
 }

@@ -67,7 +67,7 @@ func (m *Machine) sendHeartbeats() {
 		return
 	}
 	key, witnesses := m.opener.chunkKey, m.drawWitnesses(witnessCount)
-	heartbeat := &lane.Heartbeat{Generation: m.opener.generation, Batch: m.latest.number}
+	heartbeat := &lane.Heartbeat{ChunkKey: key.GetPublicKey(), Batch: m.latest.number}
 	startJob(m, func() protocol.Signature { return key.SignMessage(heartbeat.BuildMessage()) }, func(signature protocol.Signature) {
 		heartbeat.Signature = signature
 		for _, witness := range witnesses {
@@ -77,16 +77,17 @@ func (m *Machine) sendHeartbeats() {
 }
 
 // handleHeartbeat keeps heartbeat unverified. Only the sender's own standby relies on it.
+// Processes that open the same generation have different keys, so the loser's heartbeats do not replace the holder's.
 func (m *Machine) handleHeartbeat(sender *peerState, heartbeat *lane.Heartbeat) {
-	const maxGenerationCount = 3
+	const maxKeyCount = 8
 	if heartbeat.Batch > m.latest.number+maxHeartbeatLag {
 		return
 	}
-	index := slices.IndexFunc(sender.heartbeats, func(kept *lane.Heartbeat) bool { return kept.Generation == heartbeat.Generation })
+	index := slices.IndexFunc(sender.heartbeats, func(kept *lane.Heartbeat) bool { return kept.ChunkKey == heartbeat.ChunkKey })
 	if index >= 0 && sender.heartbeats[index].Batch > heartbeat.Batch {
 		return
 	}
-	if index >= 0 || len(sender.heartbeats) == maxGenerationCount {
+	if index >= 0 || len(sender.heartbeats) == maxKeyCount {
 		sender.heartbeats = slices.Delete(sender.heartbeats, max(0, index), max(0, index)+1)
 	}
 	sender.heartbeats = append(sender.heartbeats, heartbeat)
@@ -95,7 +96,7 @@ func (m *Machine) handleHeartbeat(sender *peerState, heartbeat *lane.Heartbeat) 
 func (peer *peerState) reportHeartbeat(request *lane.GetHeartbeat) *lane.HeartbeatReport {
 	report := &lane.HeartbeatReport{Request: *request}
 	for _, heartbeat := range peer.heartbeats {
-		if heartbeat.Generation == request.Generation {
+		if heartbeat.ChunkKey == request.ChunkKey {
 			report.Heartbeat = heartbeat
 		}
 	}
@@ -129,7 +130,7 @@ func (m *Machine) pollWitnesses() (isSilent bool) {
 }
 
 func (m *Machine) startPoll() {
-	s, batch := &m.standby, m.latest.number
+	s, batch, key := &m.standby, m.latest.number, m.getAppliedLane(m.config.Member).ChunkKey
 	// A few members usually have a recent heartbeat. Only a poll of all can show that there is none.
 	askedCount := witnessCount
 	if batch >= s.aliveBatch+minSilentBatchCount {
@@ -137,7 +138,7 @@ func (m *Machine) startPoll() {
 	}
 	witnesses := m.drawWitnesses(askedCount)
 	s.poll = &poll{
-		request: lane.GetHeartbeat{Generation: s.generation, Batch: batch}, unanswered: witnesses,
+		request: lane.GetHeartbeat{ChunkKey: key, Batch: batch}, unanswered: witnesses,
 		deadline: m.now + m.latest.parameters.GetMaxRoundTrip() + reportTime,
 	}
 	for _, witness := range witnesses {
