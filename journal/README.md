@@ -129,6 +129,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Long runs on separate machines, and where their tail arises](measurements/long-runs-on-machines.md)
 - [Where a slot's time goes](measurements/where-the-time-goes.md)
 - [What the fixes after a5c6ce3f cost](measurements/cost-of-correctness-fixes.md)
+- [The default round after 981e2424](measurements/default-round-after-981e2424.md)
 
 ## Code and tests
 
