@@ -137,6 +137,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The simulator and its mutation check](decisions/simulator.md)
 - [A simulator that sees loss, CPU time and timed attacks](decisions/simulated-network-and-attacks.md)
 - [The fault lab](decisions/fault-lab.md)
+- [Measuring entries from their due instant](decisions/entry-figures.md)
 - [The floor, the phases, and the faults of real machines](decisions/floor-and-phases.md)
 - [Real packets in the lab, and checks that need a case](decisions/packet-network.md)
 - [Two sequences of CI steps](decisions/continuous-integration.md)

@@ -76,3 +76,9 @@ bypass the code under test, and `synctest` cannot advance its clock while a goro
 - The short tier syncs to the disk. While other jobs saturated that, `gateway` exceeded a timeout of 4 minutes.
 - `nodetest` permits retries for 15 s after any delay of 10 ms, which on a busy host is always.
 - Most gateway tests still stage their events by sleeping on the simulated clock.
+
+## Whole runs
+
+On 32 cores, `.ci/run` took 749 s at commit 5ca77154 and passed. At ec56502d it took 631 s, and `race` failed to compile, because a script outside the project had deleted files of the build cache. That step then passed alone.
+With a warm build cache, `go test -short -count=1 ./...` took 89 s on 4 cores and 170 s on 2 at that commit.
+The takeover behind `gateway.WinnerOfConcurrentOpensHasTheRoute` was a fault of the product, which ec56502d fixes: a late gateway's heartbeats replaced the holder's.

@@ -6,6 +6,7 @@ One host cannot run 300 members at peak load, nor 300 gateways. So only separate
 
 1. Does the pipelined round serve the worst day at 300 members, beside commit 981e2424, and where does its time go?
 2. Do lanes carry the record day's 25,000 entries a second at six sites, and what limits them at 300 firms?
+3. What are the [baselines](worst-day-baselines.md) of the new scenarios at full size?
 3. Which of a gateway's frames, syncs and signatures cost its processor time on a real network, and how far do fewer relay frames move the limit at 300 firms?
 
 ## Method
@@ -102,9 +103,10 @@ These are the second runs of `worst-day-silent`. A cell says when half, 90% and 
 The tail from 90% to the last member is 105 to 150 ms in every step, and in over 94% of the batches that member had stalled. Members wait for 88% of the time.
 The pipelined round prepares before the slot starts, so only the commit phase remains, and that is the floor. What stands in the way now:
 
-1. **Lying coordinators.** A turn costs about two slots of all members' pairs.
+1. **Lying coordinators.** A turn makes 1.3 to 2.1 slots late at all members.
 2. **The lead grows without gain.** [The chart](../../docs/images/worst-day-silent.svg) shows the anchors moving from -470 to -730 in a minute, while the time bound holds the prepare vote at -250.
    The proposal then waits 200 ms for nothing, and time requests wait as much longer. The lead should stop growing once proposals precede the bound.
 3. **The final seal's p99** is one period later in two runs. A p99 of 120 batches is the second worst, and the cause is not traced.
 4. **Refusals** are 3% of the requests. [The limit on waiting requests](../decisions/common-lead.md) at the busiest firm is the inferred cause.
-5. **An existing network of version 2** has no common lead, and serves 93% here.
+5. **An existing network of version 2** has no common lead, and serves 89 to 93% here.
+6. **Long stalls.** In [one pair of runs](worst-day-baselines.md#the-new-scenarios-on-separate-machines) with a heavy tail, the pipelined round served less than 981e2424.

@@ -64,6 +64,28 @@ The machines that delivered last lost 20 to 57% of their time to steal.
 The hardware was far from its limits. All-to-all TCP reached about 3,500 Mbit/s each way on the median machine and 1,000 on the worst, at 65% of the CPU, and a disk wrote 255 MB/s with syncs.
 A packet costs the tunnel about 45 µs, so the number of packets matters more than their size.
 
+## The new scenarios on separate machines
+
+300 members of 981e2424 ran on 60 machines at six sites, under the lab of commit db3bdb32. [The first runs](first-runs-on-machines.md#alternating-runs-of-the-round) have the method, and three runs each of `worst-day-silent` and `worst-day-liars`.
+Each row here is one run of 60 s. `rolling-reboot` ran at six sites instead of its three regions.
+
+| Scenario | Served, % | Missed slots | Wait p50 / p99 | Floor p99 | Time request p99 | Final seal p99 | Remark |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `flapping-routes` | 100 | 0 | 77 / 238 | 226 | 1,901 | 1,189 | within its limits |
+| `rolling-reboot` | 99.76 | 0 | 90 / 368 | 231 | 1,245 | 1,214 | a member voted **23.7 s** after its start at p50, against 5 s |
+| `worst-day-long-stalls` | 97.9 | 0 | 95 / 962 | 904 | 2,163 | 1,532 | within its limits |
+| the same at db3bdb32, pipelined in version 3 | **95.8** | **2** | 109 / 1,368 | 909 | 2,097 | 2,147 | worse, with other coordinators; not traced |
+
+The record days ran for 30 s with `async`, so their doubled phase took 10 s, and 35,000 entries a second were due on average. A latency counts an entry that is not final with its age, and is only a lower bound.
+
+| Scenario | Delivered a second | Not final, of 1,049,000 | Latency p50 / p99, s | Void batches | Certificates served, % | Idle, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| `record-day` | 2,400 | 948,000 | 20 / 36 | 7 of 60 | 99.99 | 39 |
+| `record-day-london-down` | 2,100 | 968,000 | 20 / 36 | 19 of 53 | 74.2 | 34 |
+| `record-day-liars` | 1,800 | 989,000 | 25 / 41 | 21 of 60 | 100 | 35 |
+
+All three fail `acknowledged_entries_final` by their backlog. Their streams were identical and in order.
+
 ## One host
 
 `lying-members` with 300 members for 35 s, alternating two commits with seeds 1 to 3:
@@ -90,5 +112,5 @@ above floors of 57 / 250, 61 / 177 and 55 / 143.
 
 ## Open
 
-- No new scenario has a baseline with 300 members, and `worst-day-long-stalls` has not been run.
-- The limits of `worst-day-long-stalls`, `rolling-reboot` and `flapping-routes` are targets that no run has met.
+- `rolling-reboot` has no baseline in its own three regions, and no run has met its limits.
+- Each row of the new scenarios is a single run.
